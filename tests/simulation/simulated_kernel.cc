@@ -35,8 +35,7 @@ Task<Status> SimulatedKernel::Mount(ServerPool& pool, VolumeClientOptions option
   ROWAN_CO_RETURN_IF_ERROR(Attach(*file_system_, open("/dev/null", O_WRONLY | O_CLOEXEC)));
   const fuse_init_in init{.major = FUSE_KERNEL_VERSION, .minor = FUSE_KERNEL_MINOR_VERSION, .flags = FUSE_MAX_PAGES};
   ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(refresh_thread_, FUSE_INIT, 0, EncodeStruct(init)));
-  file_system_->volumes().JoinSplitCalls(kRequestPageCount);
-  file_system_->SetRequestFilter([this](uint64_t id) { return requests_.contains(id); });
+  file_system_->volumes().StartServing();
   co_return Status{};
 }
 
@@ -50,25 +49,24 @@ Task<Result<std::string>> SimulatedKernel::SendRequest(Thread& thread, uint32_t 
                               .uid = thread.credentials.user_id,
                               .gid = kNobodyId,
                               .pid = static_cast<uint32_t>(thread.id)};
-  const Request request = requests_[header.unique] = {std::make_shared<WatchedReply>(thread.id)};
+  const Future<Result<std::string>> pending_reply = replies_[header.unique];
   std::string message = EncodeStruct(header) + arguments;
   Dispatch(message);
-  Result<std::string> reply = co_await request.reply.Get();
+  Result<std::string> reply = co_await pending_reply.Get();
   thread.is_preempted = true;
   co_await PreemptThread();
   thread.is_preempted = false;
   co_return reply;
 }
 
-void SimulatedKernel::SendReply(std::span<const iovec> parts, BufferList /*data*/, bool /*is_immediate*/) {
+void SimulatedKernel::SendReply(const Request& /*request*/, std::span<const iovec> parts, BufferList /*data*/,
+                                bool /*is_immediate*/) {
   const auto& header = *static_cast<const fuse_out_header*>(parts.front().iov_base);
   std::string bytes;
   for (const iovec& part : parts.subspan(1)) bytes.append(static_cast<const char*>(part.iov_base), part.iov_len);
-  const Request request = requests_.extract(header.unique).mapped();
-  MutationJournal& journal = *file_system_->FindMutationJournal(FUSE_ROOT_ID);
-  if (journal.HasEntries(header.unique)) journal.FinishRequest(header.unique);
-  request.watched_reply->is_written = true;
-  request.reply.Set(header.error == 0 ? Result<std::string>(bytes) : ConvertErrno(-header.error));
+  replies_.extract(header.unique)
+      .mapped()
+      .Set(header.error == 0 ? Result<std::string>(bytes) : ConvertErrno(-header.error));
 }
 
 void SimulatedKernel::InvalidateAttributes(uint64_t node) {

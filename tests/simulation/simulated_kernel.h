@@ -22,7 +22,8 @@ class SimulatedKernel final : public FuseConnection {
     uint32_t flags = 0;
   };
 
-  SimulatedKernel(Runtime& runtime, RetainedMemory& memory) : FuseConnection(memory, {}), runtime_(runtime) {}
+  SimulatedKernel(Runtime& runtime, RetainedMemory& memory)
+      : FuseConnection(memory, {.page_limit = kRequestPageCount}), runtime_(runtime) {}
   ~SimulatedKernel() override { handlers().Cancel(); }
 
   Task<Status> Mount(ServerPool& pool, VolumeClientOptions options);
@@ -51,22 +52,13 @@ class SimulatedKernel final : public FuseConnection {
     fuse_attr attributes{};
     uint64_t version = 0;  // Of `attribute_version_`, when it was last touched.
   };
-  struct Request {
-    std::shared_ptr<WatchedReply> watched_reply;
-    Future<Result<std::string>> reply;
-  };
 
   bool is_resuming() const override { return false; }
   bool fails_inherited_requests() const override { return false; }
-  // These three are for mounts of several volumes, and for release mounts.
-  void DispatchAgain(fuse_req_t) override { ROWAN_CHECK(false); }
-  std::vector<uint64_t> ListNodesOfRequests() const override { return {}; }
+  // It is for release mounts.
   Task<> InvalidateEntry(uint64_t, std::string) override { co_return; }
 
-  void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate) override;
-  std::shared_ptr<const WatchedReply> WatchCurrentReply() override {
-    return requests_.at(current_task_context).watched_reply;
-  }
+  void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) override;
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
@@ -91,7 +83,7 @@ class SimulatedKernel final : public FuseConnection {
   Runtime& runtime_;
   SimulatedCallers callers_{runtime_};
   Thread& refresh_thread_ = callers_.AddThread({.id = kRefreshThreadId, .is_inspectable = true});
-  std::map<uint64_t, Request> requests_;
+  std::map<uint64_t, Future<Result<std::string>>> replies_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Inode> inodes_;
   std::map<std::string, uint64_t> entries_;

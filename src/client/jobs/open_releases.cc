@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "runtime/process_status.h"
+#include "runtime/system_clocks.h"
 #include "runtime/worker_call.h"
 
 namespace rowan {
@@ -48,26 +49,20 @@ void AddOpenReleases(pid_t process_id, const std::string& device, std::set<Relea
   }
 }
 
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 struct SearchResult {
   std::optional<std::set<ReleaseNumber>> open_releases;  // Absent if the mount's device is unknown.
   Duration cpu_time{};
 };
 
 SearchResult FindOpenReleases(const std::string& mount_point) {
-  const Duration start_time = GetThreadCpuTime();
+  const Duration start_time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   const std::string device = FormatDevice(mount_point);
   if (device.empty()) return {};
   std::set<ReleaseNumber> releases;
   for (const pid_t process_id : ListNumericEntries("/proc")) {
     if (process_id != getpid()) AddOpenReleases(process_id, device, releases);
   }
-  return {std::move(releases), GetThreadCpuTime() - start_time};
+  return {std::move(releases), ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_time};
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include <csignal>
 #include <fstream>
 
-#include "fuse/device/file_system.h"
 #include "fuse/device/private_descriptors.h"
 
 namespace rowan {
@@ -19,8 +18,6 @@ constexpr Duration kShutdownTimeout = 3s;
 // The successor repeats the requests that take longer.
 constexpr Duration kHandoverDrainTimeout = 100ms;
 constexpr const char* kCapabilitiesOptionName = "the FUSE capabilities";
-
-enum class EndCause : uint8_t { kUnmount, kHandover };
 
 // The options that the kernel has fixed for the lifetime of the mount, by the name under which users know them.
 std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) {
@@ -45,49 +42,43 @@ void NotifySize(fuse_session* library, fuse_ino_t node, uint64_t size) {
   fuse_lowlevel_notify_inval_inode(library, node, last_offset, 1);
 }
 
-Task<> EndAfter(Task<> event, EndCause cause, Future<Result<EndCause>> ended) {
-  co_await event;
-  ended.Set(cause);
-}
-
-Task<> WaitForTermination(PosixRuntime& runtime) { co_await runtime.WaitForTerminationSignal(); }
-
-Task<> EndAfterDisconnection(RequestDispatcher& dispatcher, Future<Result<EndCause>> ended) {
-  const Status status = co_await dispatcher.WaitForDisconnection();
-  ended.Set(status.ok() ? Result<EndCause>(EndCause::kUnmount) : status);
-}
-
 }  // namespace
 
-Task<Status> DeviceConnection::Serve(FileSystem& file_system, std::function<void()> on_negotiated) {
-  const Future<Result<EndCause>> ended;
+Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::function<void()> on_ready) {
   TaskGroup tasks;
-  tasks.Spawn(EndAfter(WaitForTermination(runtime_), EndCause::kUnmount, ended));
-  tasks.Spawn(EndAfter(supervisor_.WaitForHandover(runtime_), EndCause::kHandover, ended));
+  tasks.Spawn(EndAtTerminationSignal());
+  tasks.Spawn(EndAtHandover());
   co_await runtime_.Yield();  // Installs the signal handlers.
   ROWAN_CO_RETURN_IF_ERROR(Mount());
   ROWAN_CO_RETURN_IF_ERROR(Attach(file_system, fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0)));
-  dispatcher_ = std::make_unique<RequestDispatcher>(runtime_, supervisor_, *this);
-  dispatcher_->Start([&] {
+  on_ready_ = [&] {
     RaiseReadAhead(supervisor_.mount().device_number);
-    on_negotiated();
+    on_ready();
     supervisor_.ReportReady();
-  });
-  tasks.Spawn(EndAfterDisconnection(*dispatcher_, ended));
-  const Result<EndCause> cause = co_await ended.Take();
-  dispatcher_->Stop();
-  if (cause.ok() && *cause == EndCause::kHandover) co_await HandOver();
+  };
+  StartReceiving();
+  const Status status = co_await ended_.Get();
   tasks.Cancel();
-  co_await JoinWithTimeout(runtime_, handlers(), kShutdownTimeout);
+  threads_->Stop();
+  co_await JoinWithTimeout(runtime_, handlers(), is_handing_over_ ? kHandoverDrainTimeout : kShutdownTimeout);
+  if (is_handing_over_) {
+    co_await file_system.PrepareHandover();
+    // Destructors would cancel the remaining handlers and erase the retained records.
+    syscall(SYS_exit_group, EXIT_SUCCESS);  // After _exit, sanitizers would report what is left as leaked.
+  }
   Unmount();
-  co_return cause.status();
+  co_return status;
 }
 
-// Destructors would cancel the remaining handlers and erase the retained records.
-Task<> DeviceConnection::HandOver() {
-  co_await JoinWithTimeout(runtime_, handlers(), kHandoverDrainTimeout);
-  co_await file_system().PrepareHandover();
-  syscall(SYS_exit_group, EXIT_SUCCESS);  // After _exit, sanitizers would report what is left as leaked.
+Task<> DeviceConnection::EndAtTerminationSignal() {
+  co_await runtime_.WaitForTerminationSignal();
+  ended_.Set({});
+}
+
+Task<> DeviceConnection::EndAtHandover() {
+  co_await supervisor_.WaitForHandover(runtime_);
+  is_handing_over_ = !ended_.is_set();
+  ended_.Set({});
 }
 
 Status DeviceConnection::Mount() {
@@ -113,20 +104,12 @@ Status DeviceConnection::Mount() {
 
 void DeviceConnection::Unmount() {
   handlers().Cancel();
-  dispatcher_.reset();
+  threads_.reset();
+  slots_.reset();
   DetachMount(supervisor_.mount(), options().mount_point);
   supervisor_.ReportUnmount();
   // A blocked notification keeps `library_` alive, and ends only when the device is closed.
   dup3(FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), fuse_session_fd(library().get()), O_CLOEXEC);
-}
-
-void DeviceConnection::DispatchAgain(fuse_req_t request) {
-  fuse_reply_none(request);
-  dispatcher_->DispatchCurrentRequestAgain();
-}
-
-std::vector<uint64_t> DeviceConnection::ListNodesOfRequests() const {
-  return dispatcher_ ? dispatcher_->ListNodesOfRequests() : std::vector<uint64_t>();
 }
 
 Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
@@ -135,7 +118,7 @@ Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_
 }
 
 void DeviceConnection::InvalidateAttributes(uint64_t node) {
-  if (dispatcher_) fuse_lowlevel_notify_inval_inode(library().get(), node, /*off=*/-1, 0);
+  if (threads_) fuse_lowlevel_notify_inval_inode(library().get(), node, /*off=*/-1, 0);
 }
 
 Task<> DeviceConnection::InvalidateEntry(uint64_t directory, std::string name) {
@@ -164,7 +147,7 @@ Task<std::string> DeviceConnection::FindInodeLink(uint64_t node, pid_t thread_id
 
 // If this process is killed, the thread stays in the kernel until a successor has answered its request.
 Task<std::optional<InodeStatus>> DeviceConnection::RefreshInode(uint64_t node, std::string link) {
-  if (!dispatcher_) co_return std::nullopt;
+  if (!threads_) co_return std::nullopt;
   ++refresh_count_;
   const absl::Cleanup finish = [this] { --refresh_count_; };
   const auto status = std::make_shared<std::optional<InodeStatus>>();

@@ -2,19 +2,22 @@
 #pragma once
 
 #include "fuse/caller/proc_inspector.h"
-#include "fuse/device/request_dispatcher.h"
+#include "fuse/device/device_threads.h"
+#include "fuse/device/fuse_connection.h"
+#include "fuse/supervisor/supervisor_link.h"
 
 namespace rowan {
 
-class DeviceConnection final : public FuseConnection {
+class DeviceConnection final : public FuseConnection, private DeviceThreads::Handler {
  public:
   DeviceConnection(PosixRuntime& runtime, SupervisorLink& supervisor, FuseOptions options)
       : FuseConnection(supervisor.retained_memory(), std::move(options)), runtime_(runtime), supervisor_(supervisor) {}
   ~DeviceConnection() override { handlers().Cancel(); }
 
   // Mounts or takes the predecessor's mount over, serves and unmounts. No handler is running afterwards. At a handover
-  // it ends the process instead. `on_negotiated` is called before the first handler.
-  Task<Status> Serve(FileSystem& file_system, std::function<void()> on_negotiated = [] {});
+  // it ends the process instead. `on_ready` follows INIT and the dispatch of the inherited requests, and precedes the
+  // first handler.
+  Task<Status> Serve(MountedFileSystem& file_system, std::function<void()> on_ready = [] {});
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
 
@@ -22,14 +25,10 @@ class DeviceConnection final : public FuseConnection {
   CallerInspector& inspector() override { return inspector_; }
   bool is_resuming() const override { return supervisor_.is_resuming(); }
   bool fails_inherited_requests() const override { return supervisor_.fails_inherited_requests(); }
-  void DispatchAgain(fuse_req_t request) override;
-  std::vector<uint64_t> ListNodesOfRequests() const override;
-  std::shared_ptr<const WatchedReply> WatchCurrentReply() override { return dispatcher_->WatchCurrentReply(); }
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateEntry(uint64_t directory, std::string name) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
-  Task<size_t> CountCachedBytes(uint64_t node, ByteRange page) override { return RetrievePage(node, page); }
   Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) override;
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override {
     return MakeProbe(node).ReadStatus(link);
@@ -38,21 +37,36 @@ class DeviceConnection final : public FuseConnection {
   bool IsRefreshThread(pid_t thread_id) const override;
 
  private:
-  void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate) override {
-    dispatcher_->SendReply(parts, std::move(data), is_immediate);
-  }
   Status Mount();
   void Unmount();
-  Task<> HandOver();
+  Task<> EndAtTerminationSignal();
+  Task<> EndAtHandover();
   Task<> SendNotification(std::function<void(fuse_session*)> notify);
   InodeProbe MakeProbe(uint64_t node) const { return {options().mount_point, supervisor_.mount().device_number, node}; }
+
+  // Requests and replies: device_requests.cc.
+  void StartReceiving();
+  void RepeatRequest(RequestSlot& request);
+  bool IsStillPending(const RequestSlot& inherited_request) const;
+  bool TryAnswerConcurrently(RequestSlot& request) override;
+  void HandleRequest(RequestSlot& request) override;
+  void HandleDisconnection(int error_number) override;
+  void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) override;
+  // Returns false if the kernel does not know `id`.
+  bool WriteError(uint64_t id, int error_number) const;
 
   PosixRuntime& runtime_;
   SupervisorLink& supervisor_;
   ProcInspector inspector_{runtime_};
   RetainedRecord options_record_{&retained_memory(), RecordKind::kMountOptions};
-  std::unique_ptr<RequestDispatcher> dispatcher_;  // Set while mounted.
-  size_t refresh_count_ = 0;                       // Of the RefreshInode calls in progress.
+  RetainedRecord init_record_{&retained_memory(), RecordKind::kFuseConnection};
+  uint64_t& request_count_ = runtime_.metrics().GetValue("fuse_requests_total");
+  std::function<void()> on_ready_;
+  Future<Status> ended_;
+  bool is_handing_over_ = false;
+  std::unique_ptr<RequestSlots> slots_;
+  std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
+  size_t refresh_count_ = 0;                // Of the RefreshInode calls in progress.
 };
 
 }  // namespace rowan

@@ -1,16 +1,21 @@
 #include "fuse/device/file_system.h"
 
-#include "fuse/device/replies.h"
-
 namespace rowan {
 
-fuse_lowlevel_ops FileSystem::GetOperations() const {
-  return {.readlink = kCallback<&FileSystem::ReadSymlink>,
-          .read = kCallback<&FileSystem::Read>,
-          .statfs = kCallback<&FileSystem::GetUsage>,
-          .getxattr = kCallback<&FileSystem::GetXattr>,
-          .listxattr = kCallback<&FileSystem::ListXattrs>,
-          .lseek = kCallback<&FileSystem::Seek>};
+Task<Status> FileSystem::Open(fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info file) {
+  fuse_reply_open(request, &file);
+  co_return Status{};
+}
+
+Task<Status> FileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info, struct flock range) {
+  range.l_type = F_UNLCK;
+  fuse_reply_lock(request, &range);
+  co_return Status{};
+}
+
+bool FileSystem::MayHaveXattrs(fuse_ino_t node) const {
+  const Attributes* const attributes = FindFixedAttributes(node);
+  return attributes == nullptr || attributes->has_xattrs;
 }
 
 Task<Status> FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
@@ -19,7 +24,8 @@ Task<Status> FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
   co_return Status{};
 }
 
-Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, size_t size, off_t offset) {
+Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, ByteRange whole_range) {
+  const auto [offset, size] = whole_range;
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
   BufferList data;
   // The kernel takes a short reply for the end of the file, and may ask for more than kMaxIoBytes.
@@ -33,8 +39,8 @@ Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, size_t size, off
 }
 
 Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, size, offset));
-  co_return ReplyData(request, data);
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, {static_cast<uint64_t>(offset), size}));
+  co_return connection().ReplyWithData(request, data);
 }
 
 Task<Status> FileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
@@ -76,6 +82,8 @@ Task<Status> FileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset,
 }
 
 Task<Status> FileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  const Attributes* const attributes = FindFixedAttributes(node);
+  if (attributes != nullptr && !attributes->inode) co_return ReplyUsage(request, {});
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->RunQuery(GetUsageQuery{}));
   co_return ReplyUsage(request, usage);

@@ -4,8 +4,7 @@
 #include <climits>
 
 #include "base/log.h"
-#include "fuse/device/file_system.h"
-#include "fuse/device/reply_deadline.h"
+#include "client/mutation_journal.h"
 
 namespace rowan {
 namespace {
@@ -23,7 +22,7 @@ T& GetTrailingStruct(const iovec& part) {
 
 }  // namespace
 
-Status FuseConnection::Attach(FileSystem& file_system, int descriptor) {
+Status FuseConnection::Attach(MountedFileSystem& file_system, int descriptor) {
   file_system_ = &file_system;
   fuse_lowlevel_ops operations = file_system_->GetOperations();
   operations.init = [](void* self, fuse_conn_info* connection) {
@@ -56,7 +55,6 @@ void FuseConnection::Negotiate(fuse_conn_info& connection) {
   connection.max_background = kMaxBackgroundRequestCount;
   connection.congestion_threshold = kMaxBackgroundRequestCount;
   connection.time_gran = 1;
-  can_omit_open_directory_ = (connection.capable & FUSE_CAP_NO_OPENDIR_SUPPORT) != 0;
   patch_next_reply_ = [this](const iovec& payload) {
     if (payload.iov_len != sizeof(fuse_init_out)) return;
     kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.page_limit);
@@ -76,54 +74,64 @@ void FuseConnection::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, 
   }
 }
 
-void FuseConnection::ReplyWithData(fuse_req_t request, BufferList data) {
+Status FuseConnection::ReplyWithData(fuse_req_t request, BufferList data) {
   next_reply_data_ = data.buffers().size() < IOV_MAX ? std::move(data) : data.Flatten();
   absl::InlinedVector<iovec, 8> parts;
   for (const Buffer& buffer : next_reply_data_.buffers()) {
     parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
   }
   fuse_reply_iov(request, parts.data(), static_cast<int>(parts.size()));
+  return {};
 }
 
-void FuseConnection::ArmReplyDeadline(uint32_t& timeout, TimePoint deadline) {
-  thread_local ReplyDeadline reply_deadline;
-  reply_deadline.Arm(timeout, deadline);
-  next_reply_deadline_ = &reply_deadline;
-}
-
-void FuseConnection::ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const fuse_entry_param& entry) {
-  patch_next_reply_ = [this, deadline](const iovec& payload) {
-    ArmReplyDeadline(static_cast<fuse_entry_out*>(payload.iov_base)->entry_valid_nsec, deadline);
+void FuseConnection::SetReplyDeadline(TimePoint deadline, size_t timeout_offset) {
+  patch_next_reply_ = [=, this](const iovec& payload) {
+    reply_deadline_.emplace(static_cast<uint32_t*>(payload.iov_base)[timeout_offset / sizeof(uint32_t)], deadline);
   };
-  fuse_reply_entry(request, &entry);
-}
-
-void FuseConnection::ReplyAttributesBefore(TimePoint deadline, fuse_req_t request, const struct stat& attributes,
-                                           Duration timeout) {
-  patch_next_reply_ = [this, deadline](const iovec& payload) {
-    ArmReplyDeadline(static_cast<fuse_attr_out*>(payload.iov_base)->attr_valid_nsec, deadline);
-  };
-  fuse_reply_attr(request, &attributes, ConvertToSeconds(timeout));
 }
 
 ssize_t FuseConnection::WriteReply(int descriptor, iovec* parts, int part_count, void* connection) {
+  const uint64_t id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   // A notification has no request id. It may come from a worker thread, which must not touch the connection.
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) {
+  if (id == 0) {
     const ssize_t size = writev(descriptor, parts, part_count);
     return size < 0 && errno == EFAULT ? 0 : size;  // libfuse would log the error that NotifySize expects.
   }
-  FuseConnection& self = *static_cast<FuseConnection*>(connection);
-  if (const auto patch = std::exchange(self.patch_next_reply_, nullptr)) patch(parts[part_count - 1]);
-  ReplyDeadline* const deadline = std::exchange(self.next_reply_deadline_, nullptr);
-  self.SendReply({parts, static_cast<size_t>(part_count)}, std::exchange(self.next_reply_data_, {}),
-                 /*is_immediate=*/deadline != nullptr);
-  if (deadline != nullptr) deadline->Disarm();
+  static_cast<FuseConnection*>(connection)->FinishRequest(id, {parts, static_cast<size_t>(part_count)});
   return 0;
 }
 
-void FuseConnection::Dispatch(std::span<char> message) {
+void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
+  const auto entry = requests_.extract(id);
+  if (entry.empty()) return;  // libfuse's own answer to an INTERRUPT.
+  const Request& request = entry.mapped();
+  if (const auto patch = std::exchange(patch_next_reply_, nullptr)) patch(parts.back());
+  MutationJournal* const journal = file_system_->FindMutationJournal(request.header.nodeid);
+  const bool has_mutations = journal != nullptr && journal->HasEntries(id);
+  const bool is_immediate = has_mutations || request.watched_reply || reply_deadline_;
+  SendReply(request, parts, std::exchange(next_reply_data_, {}), is_immediate);
+  reply_deadline_.reset();
+  if (has_mutations) journal->FinishRequest(id);
+  if (request.watched_reply) request.watched_reply->is_written = true;
+}
+
+std::shared_ptr<const WatchedReply> FuseConnection::WatchCurrentReply() {
+  Request& request = requests_.at(current_task_context);
+  if (!request.watched_reply) request.watched_reply = std::make_shared<WatchedReply>(request.header.pid);
+  return request.watched_reply;
+}
+
+std::vector<uint64_t> FuseConnection::ListNodesOfRequests() const {
+  std::vector<uint64_t> nodes;
+  nodes.reserve(requests_.size());
+  for (const auto& [id, request] : requests_) nodes.push_back(request.header.nodeid);
+  return nodes;
+}
+
+void FuseConnection::Dispatch(std::span<char> message, bool is_interrupted) {
   TranslateRequest(message);
-  const fuse_in_header header = dispatched_header_ = *reinterpret_cast<const fuse_in_header*>(message.data());
+  const fuse_in_header header = *reinterpret_cast<const fuse_in_header*>(message.data());
+  if (ExpectsReply(header.opcode)) requests_.try_emplace(header.unique, header, message);
   const std::string_view bytes(message.data(), message.size());
   std::string translation;
   if (header.opcode == FUSE_INIT) kernel_features_ = KernelFeatures(bytes);
@@ -136,17 +144,24 @@ void FuseConnection::Dispatch(std::span<char> message) {
   fuse_session_process_buf(library_.get(), &buffer);
   current_task_context = previous_context;
   current_task_user_id = previous_user_id;
+  if (!is_interrupted || !IsUnanswered(header.unique)) return;
+  struct {
+    fuse_in_header header;
+    fuse_interrupt_in arguments;
+  } interrupt{{sizeof(interrupt), FUSE_INTERRUPT, header.unique | kInterruptBit}, {header.unique}};
+  Dispatch({reinterpret_cast<char*>(&interrupt), sizeof(interrupt)});
 }
 
-void FuseConnection::StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
-  const fuse_in_header& header = dispatched_header_;
+void FuseConnection::DispatchAgain(fuse_req_t request) {
+  const bool is_interrupted = fuse_req_interrupted(request) != 0;
+  fuse_reply_none(request);
+  Dispatch(requests_.at(current_task_context).message, is_interrupted);
+}
+
+Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
+  const fuse_in_header& header = requests_.at(current_task_context).header;
   const bool may_precede_unmount =
       header.nodeid == FUSE_ROOT_ID && (header.opcode == FUSE_GETATTR || header.opcode == FUSE_STATFS);
-  handlers_.Spawn(RunHandler(request, kind, may_precede_unmount, std::move(handler)));
-}
-
-Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, bool may_precede_unmount,
-                                  Task<Status> handler) {
   const TimePoint start_time = runtime().Now();
   std::optional<Status> status;
   WaitQueue changed;
@@ -176,7 +191,7 @@ Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, bool may
   fuse_reply_err(request, error);
 }
 
-Task<size_t> FuseConnection::RetrievePage(fuse_ino_t node, ByteRange page) {
+Task<size_t> FuseConnection::CountCachedBytes(uint64_t node, ByteRange page) {
   Future<size_t>& result = retrievals_.emplace_back();
   if (fuse_lowlevel_notify_retrieve(library_.get(), node, page.length, static_cast<off_t>(page.offset), &result) != 0) {
     retrievals_.pop_back();

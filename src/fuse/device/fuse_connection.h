@@ -5,6 +5,7 @@
 // sends. A handler may be cancelled at any suspension, by a signal to its caller or by the end of the connection.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
 #include <list>
@@ -12,13 +13,31 @@
 #include "fuse/device/directory_offsets.h"
 #include "fuse/device/interrupt_policy.h"
 #include "fuse/device/kernel.h"
+#include "fuse/device/reply_deadline.h"
 #include "fuse/supervisor/mount_point.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 
-class FileSystem;
-class ReplyDeadline;
+class MutationJournal;
+
+// What a connection serves.
+class MountedFileSystem {
+ public:
+  virtual ~MountedFileSystem() = default;
+
+  virtual fuse_lowlevel_ops GetOperations() const = 0;
+  virtual bool HasConcurrentLookups() const { return false; }
+  // On any thread, concurrently with the handlers. Returns the reply to a LOOKUP that needs no handler.
+  virtual std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t /*directory*/, std::string_view /*name*/,
+                                                              pid_t /*thread_id*/) {
+    return std::nullopt;
+  }
+  // Null if the requests for `node` make no mutations.
+  virtual MutationJournal* FindMutationJournal(fuse_ino_t /*node*/) { return nullptr; }
+  // Saves what a successor cannot inherit. The process exits afterwards.
+  virtual Task<> PrepareHandover() { co_return; }
+};
 
 struct FuseOptions : MountOptions {
   // FUSE_CAP_* flags, in addition to those of every mount.
@@ -31,26 +50,29 @@ class FuseConnection : public Kernel {
   static FuseConnection& FromRequest(fuse_req_t request) {
     return *static_cast<FuseConnection*>(fuse_req_userdata(request));
   }
-  // Starts the handler of a whole request, which is not needed after the call.
-  void Dispatch(std::span<char> message);
-  void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
+  void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
+    handlers_.Spawn(RunHandler(request, kind, std::move(handler)));
+  }
   // In place of a reply: passes the handler's request to its libfuse callback once more.
-  virtual void DispatchAgain(fuse_req_t request) = 0;
-  // The node of each request in progress.
-  virtual std::vector<uint64_t> ListNodesOfRequests() const = 0;
+  void DispatchAgain(fuse_req_t request);
+  bool IsUnanswered(uint64_t request_id) const { return requests_.contains(request_id); }
+  // The node of each request in progress, in no particular order.
+  std::vector<uint64_t> ListNodesOfRequests() const;
+  std::shared_ptr<const WatchedReply> WatchCurrentReply() final;
+  Task<size_t> CountCachedBytes(uint64_t node, ByteRange page) override;
 
-  void ReplyWithData(fuse_req_t request, BufferList data);
+  Status ReplyWithData(fuse_req_t request, BufferList data);
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
   void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages, const fuse_entry_param* entry);
-  // These drop their timeout, which is below a second, if the reply is not written before `deadline`.
-  void ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const fuse_entry_param& entry);
-  void ReplyAttributesBefore(TimePoint deadline, fuse_req_t request, const struct stat& attributes, Duration timeout);
+  // The next reply has a timeout below a second, whose nanoseconds are at `timeout_offset` in its payload. It loses
+  // that timeout if it is not written before `deadline`.
+  void SetReplyDeadline(TimePoint deadline, size_t timeout_offset);
 
-  FileSystem& file_system() const { return *file_system_; }
+  MountedFileSystem& file_system() const { return *file_system_; }
   const FuseOptions& options() const { return options_; }
   const KernelFeatures& kernel_features() const final { return kernel_features_; }
-  // Whether ENOSYS in reply to OPENDIR means that directories need no opening (Linux 5.1), and is not an error.
-  bool can_omit_open_directory() const { return can_omit_open_directory_; }
+  // The kernel splits a call whose buffers touch more pages.
+  unsigned GetRequestPageCount() const { return kernel_features_.GetRequestPageCount(options_.page_limit); }
   // As in SupervisorLink.
   virtual bool is_resuming() const = 0;
   virtual bool fails_inherited_requests() const = 0;
@@ -58,37 +80,44 @@ class FuseConnection : public Kernel {
   DirectoryOffsets& directory_offsets() { return directory_offsets_; }
 
  protected:
+  struct Request {
+    fuse_in_header header{};
+    std::span<char> message;
+    std::shared_ptr<WatchedReply> watched_reply;
+  };
+
   FuseConnection(RetainedMemory& memory, FuseOptions options) : memory_(memory), options_(std::move(options)) {}
 
   // Call it before Dispatch. libfuse takes `descriptor`, and writes only notifications to it.
-  Status Attach(FileSystem& file_system, int descriptor);
+  Status Attach(MountedFileSystem& file_system, int descriptor);
+  // Starts the handler of a whole request. `message` must last until its reply.
+  void Dispatch(std::span<char> message, bool is_interrupted = false);
   // If `data` is not empty, it owns all `parts` but the first. With `is_immediate`, the kernel has the reply
   // afterwards.
-  virtual void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate) = 0;
-  Task<size_t> RetrievePage(fuse_ino_t node, ByteRange page);
+  virtual void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) = 0;
 
+  const absl::flat_hash_map<uint64_t, Request>& requests() const { return requests_; }
   const std::shared_ptr<fuse_session>& library() const { return library_; }
   // Cancel them before the subclass is destroyed.
   TaskGroup& handlers() { return handlers_; }
 
  private:
   void Negotiate(fuse_conn_info& connection);
-  void ArmReplyDeadline(uint32_t& timeout, TimePoint deadline);
+  void FinishRequest(uint64_t id, std::span<const iovec> parts);
   static ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* connection);
-  Task<> RunHandler(fuse_req_t request, RequestKind kind, bool may_precede_unmount, Task<Status> handler);
+  Task<> RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
 
   RetainedMemory& memory_;
   FuseOptions options_;
   DirectoryOffsets directory_offsets_{&memory_};
-  FileSystem* file_system_ = nullptr;
+  MountedFileSystem* file_system_ = nullptr;
   KernelFeatures kernel_features_;
-  bool can_omit_open_directory_ = false;
   std::shared_ptr<fuse_session> library_;
-  fuse_in_header dispatched_header_{};  // Valid until the handler starts.
+  absl::flat_hash_map<uint64_t, Request> requests_;  // Those that await a reply, by id.
   // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
   std::function<void(const iovec&)> patch_next_reply_;
   BufferList next_reply_data_;
-  ReplyDeadline* next_reply_deadline_ = nullptr;
+  std::optional<ReplyDeadline> reply_deadline_;
   // The results of the RetrievePage calls in progress. libfuse refers to them by address until the kernel replies.
   std::list<Future<size_t>> retrievals_;
   TaskGroup handlers_;

@@ -21,6 +21,7 @@ constexpr unsigned kFixedRequestPageCount = 32;
 KernelFeatures::KernelFeatures(std::string_view init_request) {
   fuse_init_in arguments{};
   init_request.copy(reinterpret_cast<char*>(&arguments), sizeof(arguments), sizeof(fuse_in_header));
+  minor_version_ = arguments.minor;
   flags_ = arguments.flags;
   if ((flags_ & FUSE_INIT_EXT) != 0) flags_ |= uint64_t{arguments.flags2} << 32;
 }
@@ -38,6 +39,11 @@ bool KernelFeatures::AllowsSharedMappings() const { return (flags_ & kDirectIoAl
 
 unsigned KernelFeatures::GetRequestPageCount(unsigned page_limit) const {
   return (flags_ & FUSE_MAX_PAGES) != 0 ? std::min<unsigned>(page_limit, kMaxRequestPages) : kFixedRequestPageCount;
+}
+
+bool ExpectsReply(uint32_t opcode) {
+  return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_NOTIFY_REPLY &&
+         opcode != FUSE_INTERRUPT;
 }
 
 void TranslateRequest(std::span<char> request) {

@@ -23,14 +23,22 @@ class KernelFeatures {
   // Adds the offered flags that libfuse cannot express.
   void CompleteInitReply(fuse_init_out& reply, unsigned page_limit) const;
 
+  bool HasInterruptBit() const { return minor_version_ >= 28; }
+  // Whether ENOSYS in reply to OPENDIR means that directories need no opening (Linux 5.1), and is not an error.
+  bool CanOmitOpenDirectory() const { return (flags_ & FUSE_NO_OPENDIR_SUPPORT) != 0; }
   // Whether a handle that bypasses the page cache can be mapped with MAP_SHARED (Linux 6.6).
   bool AllowsSharedMappings() const;
   // The kernel splits a call whose buffers touch more pages. `page_limit` is its fs.fuse.max_pages_limit.
   unsigned GetRequestPageCount(unsigned page_limit) const;
 
  private:
+  uint32_t minor_version_ = 0;
   uint64_t flags_ = 0;
 };
+
+// From protocol 7.28 (Linux 4.20) on, an INTERRUPT has the id of its request, plus this bit.
+inline constexpr uint64_t kInterruptBit = 1;
+bool ExpectsReply(uint32_t opcode);
 
 // The name under which a CREATE handler receives O_TMPFILE.
 inline constexpr std::string_view kTemporaryFileName = "/";

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "fuse/device/fuse_connection.h"
-
 namespace rowan {
 namespace {
 
@@ -46,8 +44,8 @@ fuse_entry_param MakeEntry(const Attributes& attributes, fuse_ino_t node, double
           .entry_timeout = cache_timeout};
 }
 
-Status ReplySuccess(fuse_req_t request) {
-  fuse_reply_err(request, 0);
+Status ReplyError(fuse_req_t request, int error_number) {
+  fuse_reply_err(request, error_number);
   return {};
 }
 
@@ -59,11 +57,6 @@ Status ReplyEntry(fuse_req_t request, const fuse_entry_param& entry) {
 Status ReplyAttributes(fuse_req_t request, const Attributes& attributes, fuse_ino_t node, double cache_timeout) {
   const struct stat status = ConvertToStat(attributes, node);
   fuse_reply_attr(request, &status, cache_timeout);
-  return {};
-}
-
-Status ReplyData(fuse_req_t request, const BufferList& data) {
-  FuseConnection::FromRequest(request).ReplyWithData(request, data);
   return {};
 }
 
@@ -103,8 +96,8 @@ DirectoryReply::DirectoryReply(fuse_req_t request, size_t capacity, off_t offset
 uint32_t DirectoryReply::GetMaxEntryCount() const { return buffer_.size() / kMinDirectoryEntryBytes; }
 
 void DirectoryReply::AddDotEntries(fuse_ino_t directory, fuse_ino_t parent) {
-  if (offset_ < kParentOffset - 1) AddWithoutLookup(".", directory, S_IFDIR, kParentOffset - 1);
-  if (offset_ < kParentOffset) AddWithoutLookup("..", parent, S_IFDIR, kParentOffset);
+  AddSortedEntry(".", directory, S_IFDIR, kParentOffset - 1);
+  AddSortedEntry("..", parent, S_IFDIR, kParentOffset);
 }
 
 bool DirectoryReply::Add(const std::string& name, const fuse_entry_param& entry, uint64_t cookie) {
@@ -123,6 +116,10 @@ bool DirectoryReply::AddWithoutLookup(const std::string& name, fuse_ino_t node, 
   entry.attr.st_ino = node;
   entry.attr.st_mode = mode;
   return Add(name, entry, cookie);
+}
+
+void DirectoryReply::AddSortedEntry(const std::string& name, fuse_ino_t node, mode_t mode, uint64_t cookie) {
+  if (!is_full_ && std::cmp_greater(cookie, offset_)) is_full_ = !AddWithoutLookup(name, node, mode, cookie);
 }
 
 Status DirectoryReply::Send() {

@@ -20,10 +20,10 @@ struct stat ConvertToStat(const Attributes& attributes, fuse_ino_t node);
 fuse_entry_param MakeEntry(const Attributes& attributes, fuse_ino_t node, double cache_timeout);
 
 // These return success, so that a handler can end with `co_return Reply...`.
-Status ReplySuccess(fuse_req_t request);
+Status ReplyError(fuse_req_t request, int error_number);
+inline Status ReplySuccess(fuse_req_t request) { return ReplyError(request, 0); }
 Status ReplyEntry(fuse_req_t request, const fuse_entry_param& entry);
 Status ReplyAttributes(fuse_req_t request, const Attributes& attributes, fuse_ino_t node, double cache_timeout);
-Status ReplyData(fuse_req_t request, const BufferList& data);
 Status ReplyUsage(fuse_req_t request, const VolumeUsage& usage);
 // A `capacity` of 0 asks for the size only.
 Status ReplyXattr(fuse_req_t request, std::string_view value, size_t capacity);
@@ -44,9 +44,13 @@ class DirectoryReply {
   // Returns false if the reply is full. With attributes, the kernel counts a lookup unless `entry.ino` is 0.
   bool Add(const std::string& name, const fuse_entry_param& entry, uint64_t cookie);
   bool AddWithoutLookup(const std::string& name, fuse_ino_t node, mode_t mode, uint64_t cookie);
+  // For ascending cookies. Skips an entry that precedes the requested offset, or follows one that did not fit.
+  void AddSortedEntry(const std::string& name, fuse_ino_t node, mode_t mode, uint64_t cookie);
   Status Send();
 
   bool has_attributes() const { return has_attributes_; }
+  bool is_first() const { return offset_ == 0; }
+  bool is_full() const { return is_full_; }
   bool empty() const { return size_ == 0; }
 
   static constexpr off_t kParentOffset = 2;
@@ -57,6 +61,7 @@ class DirectoryReply {
   bool has_attributes_;
   Buffer buffer_;
   size_t size_ = 0;
+  bool is_full_ = false;
 };
 
 }  // namespace rowan

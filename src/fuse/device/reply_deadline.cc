@@ -4,7 +4,10 @@
 
 #include <atomic>
 #include <csignal>
-#include <utility>
+#include <optional>
+
+#include "base/timespec.h"
+#include "runtime/system_clocks.h"
 
 namespace rowan {
 namespace {
@@ -15,9 +18,7 @@ void ClearTimeout(int /*signal_number*/) {
   if (volatile uint32_t* timeout = armed_timeout.load()) *timeout = 0;
 }
 
-}  // namespace
-
-ReplyDeadline::ReplyDeadline() {
+std::optional<timer_t> CreateThreadTimer() {
   struct sigaction action{};
   action.sa_handler = ClearTimeout;
   action.sa_flags = SA_RESTART;
@@ -27,36 +28,31 @@ ReplyDeadline::ReplyDeadline() {
   sigevent event{.sigev_signo = SIGRTMIN, .sigev_notify = SIGEV_THREAD_ID};
   event._sigev_un._tid = gettid();  // glibc 2.36 does not define sigev_notify_thread_id.
   timer_t timer{};
-  if (sigaction(SIGRTMIN, &action, nullptr) == 0 && pthread_sigmask(SIG_UNBLOCK, &signals, nullptr) == 0 &&
-      timer_create(CLOCK_BOOTTIME, &event, &timer) == 0) {
-    timer_ = timer;
-  }
+  const bool is_created = sigaction(SIGRTMIN, &action, nullptr) == 0 &&
+                          pthread_sigmask(SIG_UNBLOCK, &signals, nullptr) == 0 &&
+                          timer_create(CLOCK_BOOTTIME, &event, &timer) == 0;
+  return is_created ? std::optional(timer) : std::nullopt;
+}
+
+// A zero `time` stops it. Returns false on failure.
+bool SetThreadTimer(Duration time) {
+  thread_local const std::optional<timer_t> kTimer = CreateThreadTimer();
+  const itimerspec setting{.it_value = ConvertToTimespec(time)};
+  return kTimer && timer_settime(*kTimer, TIMER_ABSTIME, &setting, nullptr) == 0;
+}
+
+}  // namespace
+
+ReplyDeadline::ReplyDeadline(uint32_t& timeout, TimePoint deadline) {
+  armed_timeout = &timeout;
+  const Duration time = deadline.time_since_epoch();
+  // A timer that is set to the past need not have fired when the call returns.
+  if (!SetThreadTimer(time) || ReadClock(CLOCK_BOOTTIME) >= time) ClearTimeout(0);
 }
 
 ReplyDeadline::~ReplyDeadline() {
-  Disarm();
-  if (timer_) timer_delete(*timer_);
-}
-
-void ReplyDeadline::Arm(uint32_t& timeout, TimePoint deadline) {
-  armed_timeout = &timeout;
-  is_armed_ = true;
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline.time_since_epoch());
-  const itimerspec setting{.it_value = {seconds.count(), (deadline.time_since_epoch() - seconds).count()}};
-  // A timer that is set to the past need not have fired when the call returns.
-  timespec now{};
-  if (!timer_ || timer_settime(*timer_, TIMER_ABSTIME, &setting, nullptr) != 0 ||
-      clock_gettime(CLOCK_BOOTTIME, &now) != 0 ||
-      std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec) >= deadline.time_since_epoch()) {
-    ClearTimeout(0);
-  }
-}
-
-void ReplyDeadline::Disarm() {
-  if (!std::exchange(is_armed_, false)) return;
   armed_timeout = nullptr;
-  const itimerspec setting{};
-  if (timer_) timer_settime(*timer_, 0, &setting, nullptr);
+  SetThreadTimer({});
 }
 
 }  // namespace rowan

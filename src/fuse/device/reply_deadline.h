@@ -6,29 +6,19 @@
 #pragma once
 
 #include <cstdint>
-#include <ctime>
-#include <optional>
 
 #include "base/units.h"
 
 namespace rowan {
 
-// It belongs to the thread that created it.
+// While it exists, `timeout` is zero whenever its thread runs after `deadline`, which is on CLOCK_BOOTTIME. A thread
+// has at most one.
 class ReplyDeadline {
  public:
-  ReplyDeadline();
+  ReplyDeadline(uint32_t& timeout, TimePoint deadline);
   ReplyDeadline(const ReplyDeadline&) = delete;
   ReplyDeadline& operator=(const ReplyDeadline&) = delete;
   ~ReplyDeadline();
-
-  // Until Disarm, `timeout` is zero whenever this thread runs after `deadline`, which is on CLOCK_BOOTTIME.
-  void Arm(uint32_t& timeout, TimePoint deadline);
-  void Disarm();
-  bool is_armed() const { return is_armed_; }
-
- private:
-  std::optional<timer_t> timer_;
-  bool is_armed_ = false;
 };
 
 }  // namespace rowan

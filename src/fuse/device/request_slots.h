@@ -19,6 +19,9 @@ namespace rowan {
 struct RequestSlot {
   static constexpr size_t kCapacity = kMaxIoBytes + FUSE_MIN_READ_BUFFER;
 
+  static RequestSlot& FromMessage(std::span<char> message) {
+    return *reinterpret_cast<RequestSlot*>(message.data() - offsetof(RequestSlot, header));
+  }
   std::span<char> GetBuffer() { return {reinterpret_cast<char*>(&header), kCapacity}; }
   std::span<char> GetMessage() { return GetBuffer().first(header.len); }
   void Clear() {

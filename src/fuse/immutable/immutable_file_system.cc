@@ -19,25 +19,37 @@ struct RetainedNode {
   std::vector<View> views;
 };
 
+ImmutableFileSystem& GetFileSystem(fuse_req_t request) {
+  return static_cast<ImmutableFileSystem&>(FuseConnection::FromRequest(request).file_system());
+}
+
+template <auto kHandler>
+constexpr auto kCallback = [](fuse_req_t request, auto... arguments) {
+  StartHandler(GetFileSystem(request), kHandler, RequestKind::kQuery, request, arguments...);
+};
+
 }  // namespace
 
 // For ENOSYS the kernel stops sending the request, and keeps its caches across opens.
 fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
-  using Self = ImmutableFileSystem;
-  fuse_lowlevel_ops operations = FileSystem::GetOperations();
-  operations.lookup = kCallback<&Self::Lookup>;
-  operations.getattr = kCallback<&Self::GetAttributes>;
-  operations.readdir = kCallback<&Self::ReadDirectory<false>>;
-  operations.readdirplus = kCallback<&Self::ReadDirectory<true>>;
+  fuse_lowlevel_ops operations{.lookup = kCallback<&FileSystem::Lookup>,
+                               .getattr = kCallback<&FileSystem::GetAttributes>,
+                               .readlink = kCallback<&FileSystem::ReadSymlink>,
+                               .read = kCallback<&FileSystem::Read>,
+                               .readdir = kCallback<&FileSystem::ReadEntries<false>>,
+                               .statfs = kCallback<&FileSystem::GetUsage>,
+                               .getxattr = kCallback<&FileSystem::GetXattr>,
+                               .listxattr = kCallback<&FileSystem::ListXattrs>,
+                               .readdirplus = kCallback<&FileSystem::ReadEntries<true>>,
+                               .lseek = kCallback<&FileSystem::Seek>};
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
   operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
     const fuse_file_info directory{.keep_cache = 1, .cache_readdir = 1};
-    FuseConnection::FromRequest(request).can_omit_open_directory() ? fuse_reply_err(request, ENOSYS)
-                                                                   : fuse_reply_open(request, &directory);
+    const bool can_omit = FuseConnection::FromRequest(request).kernel_features().CanOmitOpenDirectory();
+    can_omit ? fuse_reply_err(request, ENOSYS) : fuse_reply_open(request, &directory);
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-    static_cast<Self&>(FuseConnection::FromRequest(request).file_system().GetCallbackTarget())
-        .Forget(node, static_cast<int64_t>(lookup_count));
+    GetFileSystem(request).Forget(node, static_cast<int64_t>(lookup_count));
     fuse_reply_none(request);
   };
   return operations;
@@ -189,9 +201,9 @@ Task<Result<FileSystem::InodeLocation>> ImmutableFileSystem::LocateInode(fuse_in
   co_return InodeLocation{std::move(newest), node->attributes.inode};
 }
 
-bool ImmutableFileSystem::MayHaveXattrs(fuse_ino_t id) const {
+const Attributes* ImmutableFileSystem::FindFixedAttributes(fuse_ino_t id) const {
   const Node* node = FindNode(id);
-  return node == nullptr || node->attributes.has_xattrs;
+  return node != nullptr ? &node->attributes : nullptr;
 }
 
 Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
@@ -210,12 +222,9 @@ Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t i
   co_return ReplyAttributes(request, node->attributes, id, kUnlimitedCacheTimeout);
 }
 
-template <bool kHasAttributes>
-Task<Status> ImmutableFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset,
-                                                fuse_file_info) {
+Task<Status> ImmutableFileSystem::ReadDirectory(fuse_ino_t id, DirectoryReply reply) {
   const Node* node = FindNode(id);
   if (node == nullptr) co_return MakeError(ErrorCode::kStale);
-  DirectoryReply reply(request, size, offset, kHasAttributes);
   reply.AddDotEntries(id, node->parent);
   co_return co_await ListDirectory(id, std::move(reply));
 }

@@ -14,12 +14,11 @@
 
 #include "client/directory_cache.h"
 #include "fuse/device/file_system.h"
-#include "fuse/device/replies.h"
 #include "fuse/immutable/node_id_table.h"
 
 namespace rowan {
 
-class ImmutableFileSystem : public FileSystem {
+class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
  public:
   static constexpr unsigned kCapabilities =
       FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
@@ -31,6 +30,8 @@ class ImmutableFileSystem : public FileSystem {
   // `find_directory`.
   Task<Status> SetRootTree(std::shared_ptr<ViewReader> reader, Task<Result<InodeId>> find_directory);
   fuse_lowlevel_ops GetOperations() const override;
+  // A negative `lookup_count` adds lookups.
+  virtual void Forget(fuse_ino_t node, int64_t lookup_count);
 
  protected:
   // The volume, the inode, and the content version of a file or the release of a directory. A subclass's own nodes have
@@ -72,22 +73,18 @@ class ImmutableFileSystem : public FileSystem {
 
   // Of the name that leads to the node `key`, in seconds.
   virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }
-  // A negative `lookup_count` adds lookups.
-  virtual void Forget(fuse_ino_t node, int64_t lookup_count);
-  virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
-  virtual Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
 
  private:
-  bool MayHaveXattrs(fuse_ino_t node) const override;
+  const Attributes* FindFixedAttributes(fuse_ino_t node) const override;
   static uint64_t HashKey(const NodeKey& key, uint64_t seed = 0);
   static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
   Node& FindOrAddNode(fuse_ino_t id);
   static void RetainNode(fuse_ino_t id, Node& node);
   static bool IsAlreadyCounted(Node& node);
-
-  template <bool kHasAttributes>
-  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) override;
 
   absl::node_hash_map<fuse_ino_t, Node> nodes_;
   mutable NodeIdTable node_ids_;  // A key's id never changes, so assigning it is no visible change.

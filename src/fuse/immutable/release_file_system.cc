@@ -72,7 +72,8 @@ void ReleaseFileSystem::UpdateDirectoryTimes(ReleaseNumber current, const std::v
 fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
   fuse_lowlevel_ops operations = ImmutableFileSystem::GetOperations();
   operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, auto...) {
-    StartHandler(&ReleaseFileSystem::PinRelease, RequestKind::kQuery, request, node, command);
+    StartHandler(FuseConnection::FromRequest(request).file_system(), &ReleaseFileSystem::PinRelease,
+                 RequestKind::kQuery, request, node, command);
   };
   return operations;
 }
@@ -172,19 +173,15 @@ Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryRep
   if (!description) co_return co_await ImmutableFileSystem::ListDirectory(directory, std::move(reply));
   const auto [kind, number] = *description;
   if (kind == NodeKind::kReleaseList) co_return co_await ListReleases(directory, std::move(reply));
-  std::vector<std::tuple<std::string, NodeKey, mode_t>> entries;
+  uint64_t cookie = kFirstCookie;
   if (kind == NodeKind::kRoot) {
-    entries = {{kCurrentName, MakeKey(NodeKind::kCurrentLink), S_IFLNK},
-               {kReleaseListName, MakeKey(NodeKind::kReleaseList), S_IFDIR}};
+    reply.AddSortedEntry(kCurrentName, GetNodeId(MakeKey(NodeKind::kCurrentLink)), S_IFLNK, cookie);
+    reply.AddSortedEntry(kReleaseListName, GetNodeId(MakeKey(NodeKind::kReleaseList)), S_IFDIR, cookie + 1);
   } else {
     for (const ReleasedVolume& volume : releases_.at(number).release->volumes) {
-      entries.emplace_back(volume.name, MakeDirectoryKey(volume.view.volume, kRootInode, number), S_IFDIR);
+      const NodeKey key = MakeDirectoryKey(volume.view.volume, kRootInode, number);
+      reply.AddSortedEntry(volume.name, GetNodeId(key), S_IFDIR, cookie++);
     }
-  }
-  for (uint64_t cookie = std::max(kFirstCookie, reply.GetStartCookie() + 1); cookie - kFirstCookie < entries.size();
-       ++cookie) {
-    const auto& [name, key, mode] = entries[cookie - kFirstCookie];
-    if (!reply.AddWithoutLookup(name, GetNodeId(key), mode, cookie)) break;
   }
   co_return reply.Send();
 }
@@ -198,10 +195,8 @@ Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryRepl
     if (IsKnownToKernel(number)) numbers.insert(number);
   }
   for (const ReleaseNumber number : numbers) {
-    const uint64_t cookie = kFirstCookie + number.value();
-    if (cookie <= reply.GetStartCookie()) continue;
     const fuse_ino_t node = GetNodeId(MakeKey(NodeKind::kRelease, number));
-    if (!reply.AddWithoutLookup(std::to_string(number.value()), node, S_IFDIR, cookie)) break;
+    reply.AddSortedEntry(std::to_string(number.value()), node, S_IFDIR, kFirstCookie + number.value());
   }
   // The kernel caches every listing of this mount, and starts to use one at the empty reply that ends it. This is the
   // one directory that changes, so its cached pages are dropped first.
@@ -229,15 +224,10 @@ Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node)
   co_return Status{};
 }
 
-Task<Status> ReleaseFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
-  co_return DescribeNode(node) ? ReplyUsage(request, {}) : co_await ImmutableFileSystem::GetUsage(request, node);
-}
-
 Task<Status> ReleaseFileSystem::PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command) {
   const auto description = DescribeNode(node);
   if (command != kPinReleaseIoctl || !description || description->first != NodeKind::kRelease) {
-    fuse_reply_err(request, ENOTTY);
-    co_return Status{};
+    co_return ReplyError(request, ENOTTY);
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
   fuse_reply_ioctl(request, static_cast<int>(job_tag_), nullptr, 0);

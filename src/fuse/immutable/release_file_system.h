@@ -60,7 +60,6 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Status> ListReleases(fuse_ino_t directory, DirectoryReply reply);
   Task<Result<BufferList>> ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) override;
   Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node) override;
-  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
   Task<Status> PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command);
 
   std::vector<ReleaseNumber> ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases);

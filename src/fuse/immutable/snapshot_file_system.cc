@@ -1,9 +1,5 @@
 #include "fuse/immutable/snapshot_file_system.h"
 
-#include <sys/file.h>
-
-#include <cerrno>
-
 #include "base/checksum.h"
 #include "fuse/immutable/virtual_directory.h"
 #include "fuse/live/permissions.h"
@@ -55,27 +51,6 @@ SnapshotFileSystem::SnapshotFileSystem(FuseConnection& connection, ServerPool& p
   InheritNodes([&](View view) { return std::make_shared<ViewReader>(pool, view); });
 }
 
-// After one ENOSYS, the kernel would stop sending that request for live files too. Exclusive locks are refused, so a
-// shared one conflicts with nothing.
-fuse_lowlevel_ops SnapshotFileSystem::GetOperations() const {
-  fuse_lowlevel_ops operations = ImmutableFileSystem::GetOperations();
-  operations.open = operations.opendir = kCallback<&SnapshotFileSystem::Open>;
-  constexpr auto kSucceed = [](fuse_req_t request, auto...) { fuse_reply_err(request, 0); };
-  operations.flush = operations.release = kSucceed;
-  operations.fsync = kSucceed;
-  operations.getlk = [](fuse_req_t request, auto...) {
-    const struct flock no_conflict{.l_type = F_UNLCK};
-    fuse_reply_lock(request, &no_conflict);
-  };
-  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* range, int) {
-    fuse_reply_err(request, range->l_type == F_WRLCK ? ENOLCK : 0);
-  };
-  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, int operation) {
-    fuse_reply_err(request, (operation & LOCK_EX) != 0 ? ENOLCK : 0);
-  };
-  return operations;
-}
-
 Status SnapshotFileSystem::ReplyWithSnapshotList(fuse_req_t request, const VolumeInfo& volume, InodeId directory,
                                                  fuse_ino_t directory_node) {
   const NodeKey key{volume.is_root_squashed ? kSquashFlag : 0, volume.id.value(), directory.value()};
@@ -97,9 +72,7 @@ Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, 
     co_return Status{};
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(id));
-  co_return co_await PermissionChecker(*location.reader, /*kernel_permissions=*/nullptr,
-                                       /*is_open_for_writing=*/nullptr)
-      .CheckAccess(caller, location.inode, bits);
+  co_return co_await CheckPermissionBits(*location.reader, caller, node->attributes, bits);
 }
 
 // With a cached name, a squashed root would pass its directory unchecked.
@@ -164,7 +137,7 @@ Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply 
     return IsHiddenSnapshotName(snapshot.name) || ComputeNameCookie(snapshot.name) <= reply.GetStartCookie();
   });
   SortByNameCookie(snapshots);
-  for (size_t index = 0; index < snapshots.size();) {
+  for (size_t index = 0; index < snapshots.size() && !reply.is_full();) {
     std::vector<Task<Result<Attributes>>> fetches;
     while (fetches.size() < std::min(kMaxConcurrentQueryCount, snapshots.size() - index)) {
       fetches.push_back(FetchDirectory(pool_, list_key, snapshots[index + fetches.size()].version));
@@ -176,9 +149,7 @@ Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply 
       }
       ROWAN_CO_RETURN_IF_ERROR(directory);
       const fuse_ino_t node = GetNodeId(MakeTreeKey(list_key, snapshot));
-      if (!reply.AddWithoutLookup(snapshot.name, node, S_IFDIR, ComputeNameCookie(snapshot.name))) {
-        co_return reply.Send();
-      }
+      reply.AddSortedEntry(snapshot.name, node, S_IFDIR, ComputeNameCookie(snapshot.name));
     }
   }
   co_return reply.Send();
@@ -186,8 +157,7 @@ Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply 
 
 Task<Status> SnapshotFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, node, GetRequiredBits(file.flags)));
-  fuse_reply_open(request, &file);
-  co_return Status{};
+  co_return co_await FileSystem::Open(request, node, file);
 }
 
 Task<Status> SnapshotFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
@@ -195,10 +165,6 @@ Task<Status> SnapshotFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, s
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, node, S_IROTH));
   }
   co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
-}
-
-Task<Status> SnapshotFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
-  co_return FindListKey(node) ? ReplyUsage(request, {}) : co_await FileSystem::GetUsage(request, node);
 }
 
 }  // namespace rowan

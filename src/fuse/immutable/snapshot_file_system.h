@@ -16,7 +16,6 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   SnapshotFileSystem(FuseConnection& connection, ServerPool& pool);
 
   static bool OwnsNode(fuse_ino_t node) { return (node & NodeIdTable::kLongIdBit) != 0; }
-  fuse_lowlevel_ops GetOperations() const override;
   // Replies to the LOOKUP of kSnapshotListName in `directory`, which the kernel knows as `directory_node`.
   Status ReplyWithSnapshotList(fuse_req_t request, const VolumeInfo& volume, InodeId directory,
                                fuse_ino_t directory_node);
@@ -24,7 +23,7 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
  private:
   // Empty unless `node` is a `.snapshots`.
   std::optional<NodeKey> FindListKey(fuse_ino_t node) const;
-  // The kernel's own check is not enough for a squashed root. `bits` is as for PermissionChecker.
+  // The kernel's own check is not enough for a squashed root. `bits` is as for CheckPermissionBits.
   Task<Status> CheckAccess(fuse_req_t request, fuse_ino_t node, uint32_t bits);
 
   double GetEntryTimeout(const NodeKey& key) const override;
@@ -33,9 +32,8 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
   Task<Status> ListSnapshots(NodeKey list_key, DirectoryReply reply);
-  Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
-  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
 
   ServerPool& pool_;
 };

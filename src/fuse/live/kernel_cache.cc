@@ -6,6 +6,7 @@
 
 #include "fuse/device/replies.h"
 #include "lease/lease_keys.h"
+#include "runtime/system_clocks.h"
 
 namespace rowan {
 namespace {
@@ -19,12 +20,6 @@ constexpr Duration kMaxLookupInterval = 50ms;
 constexpr Duration kRecordLifetime = 5s;
 constexpr Duration kBypassDuration = 1s;
 constexpr size_t kMaxRecordCount = 64 * 1024;
-
-Duration ReadClock(clockid_t clock, int (*read)(clockid_t, timespec*) = clock_gettime) {
-  timespec time{};
-  read(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // The kernel rounds a timeout up to ticks, and includes the last tick. The coarse clock advances after its tick count.
 Duration GetNameExpiry() {
@@ -81,8 +76,8 @@ bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
   unconfirmed_names_[thread] = {directory->keys.entry, directory->expiry_time};
   fuse_entry_param entry = MakeEntry(directory->attributes, nodes_.GetNode(directory->attributes.inode), 0);
   entry.entry_timeout = ConvertToSeconds(kTimeout);
-  connection_.ReplyEntryBefore(directory->expiry_time - kTermMargin, request, entry);
-  return true;
+  connection_.SetReplyDeadline(directory->expiry_time - kTermMargin, offsetof(fuse_entry_out, entry_valid_nsec));
+  return ReplyEntry(request, entry).ok();
 }
 
 bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
@@ -90,9 +85,8 @@ bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
   Record* record = directory ? UseRecord(directory->keys.subject) : nullptr;
   if (record == nullptr || record->use_time < record->bypass_end_time) return false;
   record->cached_inode = inode;
-  connection_.ReplyAttributesBefore(directory->expiry_time - kTermMargin, request,
-                                    ConvertToStat(directory->attributes, nodes_.GetNode(inode)), kTimeout);
-  return true;
+  connection_.SetReplyDeadline(directory->expiry_time - kTermMargin, offsetof(fuse_attr_out, attr_valid_nsec));
+  return ReplyAttributes(request, directory->attributes, nodes_.GetNode(inode), ConvertToSeconds(kTimeout)).ok();
 }
 
 bool KernelCache::TryKeepAcl(InodeId inode) {

@@ -3,7 +3,6 @@
 
 #include "base/log.h"
 #include "client/masked_write.h"
-#include "fuse/device/replies.h"
 #include "fuse/live/live_file_system.h"
 #include "rpc/schema/extents_checksum.h"
 
@@ -17,13 +16,12 @@ constexpr int kNoAppendFlag = 0x20;
 
 }  // namespace
 
-void LiveFileSystem::JoinSplitCalls(size_t request_page_count) {
-  split_reads_.emplace(
-      runtime(), inspector(), client_.reader(), request_page_count,
-      [this](InodeId inode, ByteRange range) {
-        return ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset));
-      },
-      std::bind_front(&LiveFileSystem::FetchAttributes, this));
+void LiveFileSystem::StartServing() {
+  client_.mutation_journal().SetRequestFilter(std::bind_front(&FuseConnection::IsUnanswered, &connection()));
+  const size_t request_page_count = connection().GetRequestPageCount();
+  if (request_page_count >= kMaxRequestPages) return;
+  split_reads_.emplace(runtime(), inspector(), client_.reader(), request_page_count,
+                       [this](InodeId inode, ByteRange range) { return ReadFully(inode.value(), range); });
   if (connection().is_resuming()) split_reads_->ExpectUnknownFirstParts();
   split_writes_.emplace(inspector(), *client_.retained_memory(), request_page_count);
 }
@@ -74,13 +72,11 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
     }
     co_return MakeError(ErrorCode::kNotSupported);
   }
-  const auto [offset, length] = part.range;
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
-                                                                          : ReadFully(part.inode.value(), length,
-                                                                                      static_cast<off_t>(offset))));
+                                                                          : ReadFully(part.inode.value(), part.range)));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
-  if (!data.empty()) co_await page_cache_.PrepareReadReply(part.inode, offset + data.size());
-  co_return ReplyData(request, data);
+  if (!data.empty()) co_await page_cache_.PrepareReadReply(part.inode, part.range.offset + data.size());
+  co_return connection().ReplyWithData(request, data);
 }
 
 Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
@@ -97,15 +93,14 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
       co_await baselines_.PrepareRead(inode, range);
     }
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const BufferList data,
-      co_await page_cache_.ReadPages(part, ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset))));
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data,
+                            co_await page_cache_.ReadPages(part, ReadFully(inode.value(), range)));
   if (open_file) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
   // The kernel drops all pages at each mmap, so no page that precedes the first writable handle can become dirty.
   if (open_file && open_file->has_writable_handles()) {
     baselines_.RecordRead(inode, range, data);
   }
-  co_return ReplyData(request, data);
+  co_return connection().ReplyWithData(request, data);
 }
 
 Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {

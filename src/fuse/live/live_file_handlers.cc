@@ -3,7 +3,6 @@
 #include <sys/file.h>
 
 #include "fuse/caller/caller.h"
-#include "fuse/device/replies.h"
 #include "fuse/live/live_file_system.h"
 
 namespace rowan {
@@ -90,6 +89,11 @@ std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {
   return found != open_files_.end() ? found->second : nullptr;
 }
 
+bool LiveFileSystem::IsOpenForWriting(InodeId inode) const {
+  const auto file = FindOpenFile(inode.value());
+  return file && file->has_writable_handles();
+}
+
 Status LiveFileSystem::CheckHandle(fuse_ino_t node, uint64_t handle) const {
   const auto file = FindOpenFile(node);
   return file ? file->CheckHandle(handle) : Status{};
@@ -147,21 +151,22 @@ Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file
   PendingHandle handle(*this, attributes.inode, file.flags);
   // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
   if ((file.flags & O_TRUNC) != 0) {
-    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, handle.id()));
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes));
     page_cache_.RecordExactSize(attributes);
   }
   co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
 }
 
-Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Attributes file, uint64_t handle) {
+Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Attributes file) {
   Caller caller = GetCaller(request);
-  const auto open_file = FindOpenFile(file.inode.value());
   ROWAN_CO_ASSIGN_OR_RETURN(const bool clears_privilege_bits, co_await privileges_.PrepareChange(caller, file));
   if (clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.RemoveSetgid(caller, file));
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
-                            co_await open_file->Truncate(caller.thread_id(), fuse_req_ctx(request)->uid,
-                                                         open_file->IsWritable(handle), clears_privilege_bits));
-  co_return result.attributes.value_or(file);
+  const SetAttributes change{.inode = file.inode,
+                             .size = 0,
+                             .sets_modification_time_to_now = true,
+                             .is_open_for_writing = IsOpenForWriting(file.inode),
+                             .clears_privilege_bits = clears_privilege_bits};
+  co_return co_await CommitAttributes(request, change);
 }
 
 Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, SetAttributes change) {
@@ -169,7 +174,7 @@ Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, Se
   // The SETATTR of O_TRUNC names no handle, and so looks like that of `truncate`. In the latter case the last writer
   // may close the file meanwhile, and then the removal of this handle finishes it.
   std::optional<PendingHandle> handle;
-  if (change.size == 0 && !change.is_open_for_writing && open_file && open_file->has_writable_handles()) {
+  if (change.size == 0 && !change.is_open_for_writing && IsOpenForWriting(change.inode)) {
     handle.emplace(*this, change.inode, O_WRONLY);
     change.is_open_for_writing = true;
   }
@@ -202,7 +207,7 @@ Task<Status> LiveFileSystem::SaveChanges(fuse_req_t request, OpenFile& file, uin
   co_return file.CheckHandle(handle);
 }
 
-Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+Task<Status> LiveFileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   co_await RemoveHandle(InodeId(node), file.fh);
   co_return ReplySuccess(request);
 }

@@ -8,7 +8,6 @@
 #include <cstdio>
 
 #include "base/log.h"
-#include "fuse/device/replies.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "rpc/schema/audit.h"
 
@@ -16,8 +15,6 @@ namespace rowan {
 namespace {
 
 static_assert(kRootInode.value() == FUSE_ROOT_ID);
-
-constexpr auto kMutation = RequestKind::kMutation;
 
 uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
 
@@ -41,11 +38,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       moved_directories_(connection.runtime(), connection.inspector()),
       pending_truncations_(connection.runtime(), *client.retained_memory()),
       kernel_permissions_(connection, nodes, client),
-      permissions_(client.reader(), &kernel_permissions_,
-                   [this](InodeId inode) {
-                     const auto file = FindOpenFile(inode.value());
-                     return file && file->has_writable_handles();
-                   }),
+      permissions_(client, kernel_permissions_, std::bind_front(&LiveFileSystem::IsOpenForWriting, this)),
       resolver_(connection.runtime(), client.reader(), connection.inspector(), permissions_, options.uses_kernel_cache),
       privileges_(client) {
   InheritOpenFiles();
@@ -59,45 +52,6 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
 LiveFileSystem::~LiveFileSystem() {
   client_.SetLossHandler(nullptr);
   client_.SetHeldInodeLister([] { return std::vector<InodeId>(); });
-}
-
-// READDIRPLUS is left out: with zero timeouts the kernel would look every name up again anyway.
-fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
-  using Self = LiveFileSystem;
-  fuse_lowlevel_ops operations = FileSystem::GetOperations();
-  operations.lookup = kCallback<&Self::Lookup>;
-  operations.getattr = kCallback<&Self::GetAttributes>;
-  operations.setattr = kCallback<&Self::ChangeAttributes, kMutation>;
-  operations.opendir = kCallback<&Self::OpenDirectory>;
-  operations.readdir = kCallback<&Self::ReadDirectory>;
-  operations.mknod = kCallback<&Self::MakeNode, kMutation>;
-  operations.mkdir = kCallback<&Self::MakeDirectory, kMutation>;
-  operations.symlink = kCallback<&Self::MakeSymlink, kMutation>;
-  operations.link = kCallback<&Self::MakeLink, kMutation>;
-  operations.unlink = kCallback<&Self::Remove<false>, kMutation>;
-  operations.rmdir = kCallback<&Self::Remove<true>, kMutation>;
-  operations.rename = kCallback<&Self::Rename, kMutation>;
-  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value, size_t size,
-                           int flags) {
-    StartHandler(&Self::WriteXattr, kMutation, request, node, name, std::string(value, size), flags);
-  };
-  operations.removexattr = kCallback<&Self::RemoveXattr, kMutation>;
-  operations.create = kCallback<&Self::Create, kMutation>;
-  operations.open = kCallback<&Self::Open, kMutation>;
-  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t size, off_t offset,
-                        fuse_file_info* file) {
-    StartHandler(&Self::Write, kMutation, request, node, Buffer::Copy({data, size}), offset, *file);
-  };
-  operations.fallocate = kCallback<&Self::Allocate, kMutation>;
-  operations.copy_file_range = kCallback<&Self::CopyFileRange, kMutation>;
-  operations.flush = kCallback<&Self::Flush, kMutation>;
-  // After ENOSYS the kernel would never send FSYNC again, not even to a successor that uses write-back.
-  operations.fsync = kCallback<&Self::Sync, kMutation>;
-  operations.release = kCallback<&Self::Release, kMutation>;
-  operations.getlk = kCallback<&Self::TestRangeLock>;
-  operations.setlk = kCallback<&Self::SetRangeLock, kMutation>;
-  operations.flock = kCallback<&Self::SetFlock, kMutation>;
-  return operations;
 }
 
 Task<Result<FileSystem::InodeLocation>> LiveFileSystem::LocateInode(fuse_ino_t node) {
@@ -117,7 +71,7 @@ std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
-  const Status permission = co_await permissions_.CheckMutation(caller, operation, client_.feature_version());
+  const Status permission = co_await permissions_.CheckMutation(caller, operation);
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   resolver_.ForgetThread(caller.thread_id());
   operation = AddCaller(std::move(operation), fuse_req_ctx(request)->uid, client_.feature_version());
@@ -200,8 +154,7 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
   if (error.code != ErrorCode::kPermissionDenied) {
     LogWarning("the lookup of {:?} failed with ENOMEM: {}", lookup.name, error);
   }
-  fuse_reply_err(request, ENOMEM);
-  co_return Status{};
+  co_return ReplyError(request, ENOMEM);
 }
 
 Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
@@ -241,7 +194,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
                             co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check));
   if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   if (const auto handle = pending_truncations_.FindHandle(thread_id, attributes.inode)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, *handle));
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes));
     pending_truncations_.Remove(*handle);
     resolver_.ForgetThread(thread_id);
   }
@@ -294,9 +247,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 
-Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
-                                           fuse_file_info) {
-  DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
+Task<Status> LiveFileSystem::ReadDirectory(fuse_ino_t node, DirectoryReply reply) {
   const ReadDirectoryQuery query{InodeId(node), directory_offsets().GetCookie(reply.GetStartCookie()),
                                  reply.GetMaxEntryCount()};
   ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().ListNames(query));
@@ -323,8 +274,8 @@ Task<Status> LiveFileSystem::MakeDirectory(fuse_req_t request, fuse_ino_t direct
   return MutateAndReplyEntry(request, MakeCreation(request, directory, std::move(name), S_IFDIR | mode));
 }
 
-Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, std::string target, fuse_ino_t directory,
-                                         std::string name) {
+Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, fuse_ino_t directory, std::string name,
+                                         std::string target) {
   CreateInode creation = MakeCreation(request, directory, std::move(name), S_IFLNK | ACCESSPERMS);
   creation.symlink_target = std::move(target);
   return MutateAndReplyEntry(request, std::move(creation));
@@ -338,9 +289,12 @@ Task<Status> LiveFileSystem::MakeLink(fuse_req_t request, fuse_ino_t node, fuse_
   co_return co_await MutateAndReplyEntry(request, std::move(link));
 }
 
-template <bool kIsDirectory>
-Task<Status> LiveFileSystem::Remove(fuse_req_t request, fuse_ino_t directory, std::string name) {
-  return MutateAndReply(request, RemoveEntry{InodeId(directory), std::move(name), kIsDirectory});
+Task<Status> LiveFileSystem::RemoveFile(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  return MutateAndReply(request, RemoveEntry{InodeId(directory), std::move(name), /*is_directory=*/false});
+}
+
+Task<Status> LiveFileSystem::RemoveDirectory(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  return MutateAndReply(request, RemoveEntry{InodeId(directory), std::move(name), /*is_directory=*/true});
 }
 
 Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,

@@ -35,24 +35,26 @@ class LiveFileSystem final : public FileSystem {
                  const LiveMountOptions& options);
   ~LiveFileSystem() override;
 
-  fuse_lowlevel_ops GetOperations() const override;
   bool HasOpenFiles() const { return !open_files_.empty(); }
   void ReleaseDirectory(InodeId inode, uint64_t handle) { kernel_permissions_.RemoveHandle(inode, handle); }
-  Task<> PrepareHandover() override;
-  // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
-  void JoinSplitCalls(size_t request_page_count);
+  // Call it before the first handler runs, once the connection has INIT and the requests that it repeats.
+  void StartServing();
+  // As in MountedFileSystem.
+  Task<> PrepareHandover();
   // As VolumeClient::Flush, for every open file. Returns the first error.
   Task<Status> FlushOpenFiles();
   // Commits the queued writes after the connection has ended. Files that were still open stay unfinished.
   Task<Status> Shutdown();
 
  private:
+  friend class RoutingFileSystem;  // Starts the handlers.
   // Removes its handle unless the kernel has received it.
   class PendingHandle;
 
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
+  bool IsOpenForWriting(InodeId inode) const;
   // As OpenFile::CheckHandle.
   Status CheckHandle(fuse_ino_t node, uint64_t handle) const;
   Caller GetCaller(fuse_req_t request) const {
@@ -66,19 +68,19 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> MutateAndReplyEntry(fuse_req_t request, Operation operation);
 
   // Names and attributes: live_file_system.cc.
-  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
-  Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
-  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask, fuse_file_info file);
-  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) override;
   Task<Status> MakeNode(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, dev_t device);
   Task<Status> MakeDirectory(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode);
-  Task<Status> MakeSymlink(fuse_req_t request, std::string target, fuse_ino_t directory, std::string name);
+  Task<Status> MakeSymlink(fuse_req_t request, fuse_ino_t directory, std::string name, std::string target);
   Task<Status> MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name);
-  template <bool kIsDirectory>
-  Task<Status> Remove(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> RemoveFile(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> RemoveDirectory(fuse_req_t request, fuse_ino_t directory, std::string name);
   Task<Status> Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,
                       fuse_ino_t target_directory, std::string target_name, unsigned flags);
   Task<Status> WriteXattr(fuse_req_t request, fuse_ino_t node, std::string name, std::string value, int flags);
@@ -87,21 +89,22 @@ class LiveFileSystem final : public FileSystem {
   // Open files: live_file_handlers.cc.
   void InheritOpenFiles();
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
-  Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   // For a CREATE that has found `file` in `directory`.
   Task<Status> OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags);
-  // Empties `file` for the O_TRUNC of the open that adds `handle`.
-  Task<Result<Attributes>> TruncateForOpen(fuse_req_t request, Attributes file, uint64_t handle);
+  // Empties `file` for the O_TRUNC of an open that has added its handle.
+  Task<Result<Attributes>> TruncateForOpen(fuse_req_t request, Attributes file);
   // Commits a SETATTR. A truncation of a file that is open for writing makes it unfinished (I17).
   Task<Result<Attributes>> CommitAttributes(fuse_req_t request, SetAttributes change);
-  Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
-  Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
+  Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file) override;
+  Task<Status> ReleaseFile(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> SaveChanges(fuse_req_t request, OpenFile& file, uint64_t handle);
   Task<> RemoveHandle(InodeId inode, uint64_t handle);
-  Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range);
-  Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range, int waits);
-  Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation);
+  Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range) override;
+  Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
+                            int waits) override;
+  Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) override;
   Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
 
   // Data: live_data_handlers.cc.

@@ -24,12 +24,12 @@ unsigned RaisePageLimit() {
   return kMaxRequestPages;
 }
 
-void AdaptToKernel(VolumeTable& volumes, const KernelFeatures& features, unsigned page_limit) {
-  if (const unsigned page_count = features.GetRequestPageCount(page_limit); page_count < kMaxRequestPages) {
+void StartServing(VolumeTable& volumes, const FuseConnection& connection) {
+  volumes.StartServing();
+  if (const unsigned page_count = connection.GetRequestPageCount(); page_count < kMaxRequestPages) {
     LogInfo("the kernel splits reads and writes after {} pages; the mount joins their parts", page_count);
-    volumes.JoinSplitCalls(page_count);
   }
-  if (!features.AllowsSharedMappings()) {
+  if (!connection.kernel_features().AllowsSharedMappings()) {
     LogWarning("mmap with MAP_SHARED fails with ENODEV on this live mount: it needs Linux 6.6 or later");
   }
 }
@@ -120,8 +120,7 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
         co_await CheckInheritedSource(pool, *volume.attachment.client, {}, volume.state.mounted_directory, options);
   }
   if (status.ok()) {
-    status = co_await connection.Serve(file_system,
-                                       [&] { AdaptToKernel(volumes, connection.kernel_features(), page_limit); });
+    status = co_await connection.Serve(file_system, [&] { StartServing(volumes, connection); });
   }
   if (supervisor.is_resuming()) {
     co_return status;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "rpc/schema/audit.h"
 
 namespace rowan {
 namespace {
@@ -160,19 +159,6 @@ Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool
   // The caller repeats a conditional write.
   if (status.ok() || status.code == ErrorCode::kConflict) std::move(on_failure).Cancel();
   co_return status;
-}
-
-Task<Result<MutationResult>> OpenFile::Truncate(pid_t thread_id, uid_t user_id, bool is_writable,
-                                                bool clears_privilege_bits) {
-  if (is_writable) co_await BeginChange(thread_id);
-  const SetAttributes change{.inode = inode_,
-                             .size = 0,
-                             .sets_modification_time_to_now = true,
-                             .is_open_for_writing = is_writable,
-                             .clears_privilege_bits = clears_privilege_bits};
-  Result<MutationResult> result = co_await client_.Mutate(AddCaller(change, user_id, client_.feature_version()));
-  if (result.ok()) ClearFailure();
-  co_return result;
 }
 
 Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {

@@ -50,7 +50,6 @@ class OpenFile {
   Task<> UnchargeIfNameless();
 
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
-  Task<Result<MutationResult>> Truncate(pid_t thread_id, uid_t user_id, bool is_writable, bool clears_privilege_bits);
   // As in VolumeClient.
   Task<Status> Flush() { return client_.Flush(inode_); }
 

@@ -74,46 +74,11 @@ std::optional<uint32_t> GetRequiredOwner(const Caller& caller, const Attributes&
 Status RequirePrivilege(bool is_permitted) { return is_permitted ? Status{} : MakeError(ErrorCode::kNotPermitted); }
 Status RequireAccess(bool is_granted) { return is_granted ? Status{} : MakeError(ErrorCode::kPermissionDenied); }
 
-}  // namespace
-
-Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
-  return reader_.RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true});
-}
-
-bool PermissionChecker::TrustsKernel(Caller& caller, InodeId inode) {
-  if (caller.is_squashed()) return false;
-  const KernelPermissions::Entry* const entry = kernel_permissions_->Find(inode);
-  if (entry != nullptr && !entry->has_changed) return true;
-  // Without the caller's groups the mount would refuse their members, so it does that only to enforce a restriction.
-  return !caller.HasKnownGroups() && (entry == nullptr || !entry->has_pending_restriction);
-}
-
-bool PermissionChecker::TrustsKernelOwner(Caller& caller, InodeId inode) {
-  const KernelPermissions::Entry* const entry = kernel_permissions_->Find(inode);
-  return (entry == nullptr || entry->former_owner_id != caller.user_id()) && TrustsKernel(caller, inode);
-}
-
-Task<Result<Attributes>> PermissionChecker::GetCheckedPermissions(Caller& caller, InodeId inode) {
-  const KernelPermissions::Entry* const entry = kernel_permissions_->Find(inode);
-  if (entry != nullptr && TrustsKernel(caller, inode)) co_return entry->attributes;
-  co_return co_await GetPermissions(inode);
-}
-
-Task<Result<Attributes>> PermissionChecker::RefreshPermissions(GetAttributesQuery query) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(query));
-  kernel_permissions_->RecordUnsentAttributes(attributes);
-  co_return attributes;
-}
-
-Status PermissionChecker::CheckOwner(Caller& caller, const Attributes& inode) {
-  return RequirePrivilege(TrustsKernelOwner(caller, inode.inode) || caller.MayActAsOwner(inode));
-}
-
-Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode, uint32_t bits) {
+Task<Result<bool>> IsGrantedByModeOrAcl(ViewReader& reader, Caller& caller, Attributes inode, uint32_t bits) {
   if (inode.user_id == caller.user_id()) co_return HasAllBits(inode.mode >> 6, bits);
   // As Linux does, this ignores an ACL whose mask is empty.
   if (inode.has_xattrs && (inode.mode & S_IRWXG) != 0) {
-    const Result<std::string> acl = co_await reader_.RunQuery(GetXattrQuery{inode.inode, std::string(kAccessAclName)});
+    const Result<std::string> acl = co_await reader.RunQuery(GetXattrQuery{inode.inode, std::string(kAccessAclName)});
     if (acl.ok()) co_return IsGrantedByAcl(caller, inode, *acl, bits);
     if (acl.code() != ErrorCode::kNoAttribute) co_return acl.status();
   }
@@ -123,20 +88,55 @@ Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode
   co_return grants_others&& caller.HasKnownGroups();
 }
 
-Task<Status> PermissionChecker::CheckBits(Caller& caller, Attributes inode, uint32_t bits) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGranted(caller, inode, bits));
+}  // namespace
+
+Task<Status> CheckPermissionBits(ViewReader& reader, Caller& caller, Attributes inode, uint32_t bits) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGrantedByModeOrAcl(reader, caller, inode, bits));
   co_return RequireAccess(is_granted || IsGrantedByCapability(caller, inode, bits));
+}
+
+Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
+  return reader_.RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+}
+
+bool PermissionChecker::TrustsKernel(Caller& caller, InodeId inode) {
+  if (caller.is_squashed()) return false;
+  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  if (entry != nullptr && !entry->has_changed) return true;
+  // Without the caller's groups the mount would refuse their members, so it does that only to enforce a restriction.
+  return !caller.HasKnownGroups() && (entry == nullptr || !entry->has_pending_restriction);
+}
+
+bool PermissionChecker::TrustsKernelOwner(Caller& caller, InodeId inode) {
+  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  return (entry == nullptr || entry->former_owner_id != caller.user_id()) && TrustsKernel(caller, inode);
+}
+
+Task<Result<Attributes>> PermissionChecker::GetCheckedPermissions(Caller& caller, InodeId inode) {
+  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  if (entry != nullptr && TrustsKernel(caller, inode)) co_return entry->attributes;
+  co_return co_await GetPermissions(inode);
+}
+
+Task<Result<Attributes>> PermissionChecker::RefreshPermissions(GetAttributesQuery query) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(query));
+  kernel_permissions_.RecordUnsentAttributes(attributes);
+  co_return attributes;
+}
+
+Status PermissionChecker::CheckOwner(Caller& caller, const Attributes& inode) {
+  return RequirePrivilege(TrustsKernelOwner(caller, inode.inode) || caller.MayActAsOwner(inode));
 }
 
 Task<Status> PermissionChecker::CheckAccess(Caller& caller, InodeId inode, uint32_t bits) {
   if (TrustsKernel(caller, inode)) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
-  co_return co_await CheckBits(caller, attributes, bits);
+  co_return co_await CheckPermissionBits(reader_, caller, attributes, bits);
 }
 
 Task<Status> PermissionChecker::CheckOpen(Caller& caller, Attributes file, int flags) {
   if (TrustsKernel(caller, file.inode)) co_return Status{};
-  co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
+  co_return co_await CheckPermissionBits(reader_, caller, file, GetRequiredBits(flags));
 }
 
 Task<Status> PermissionChecker::CheckOpenInsteadOfCreation(Caller& caller, InodeId directory, Attributes file,
@@ -144,7 +144,7 @@ Task<Status> PermissionChecker::CheckOpenInsteadOfCreation(Caller& caller, Inode
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
   ROWAN_CO_RETURN_IF_ERROR(RequireAccess(!IsProtected(caller, parent, file)));
   if ((flags & O_NOATIME) != 0) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(file)));
-  co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
+  co_return co_await CheckPermissionBits(reader_, caller, file, GetRequiredBits(flags));
 }
 
 Task<Status> PermissionChecker::CheckReadXattr(Caller& caller, InodeId inode, std::string name) {
@@ -152,12 +152,12 @@ Task<Status> PermissionChecker::CheckReadXattr(Caller& caller, InodeId inode, st
   co_return co_await CheckAccess(caller, inode, S_IROTH);
 }
 
-Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operation, FeatureVersion feature_version) {
+Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operation) {
   if (auto* change = std::get_if<SetXattr>(&operation)) {
-    co_return co_await CheckXattrChange(caller, *change, feature_version);
+    co_return co_await CheckXattrChange(caller, *change);
   }
   if (auto* change = std::get_if<SetAttributes>(&operation)) {
-    co_return co_await CheckAttributeChange(caller, *change, feature_version);
+    co_return co_await CheckAttributeChange(caller, *change);
   }
   if (auto* creation = std::get_if<CreateInode>(&operation)) co_return co_await CheckCreation(caller, *creation);
   if (const auto* link = std::get_if<CreateLink>(&operation)) co_return co_await CheckLink(caller, *link);
@@ -184,7 +184,8 @@ Task<Status> PermissionChecker::CheckRename(Caller& caller, const RenameEntry& r
 
 Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetCheckedPermissions(caller, directory));
-  if (!TrustsKernel(caller, directory)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckBits(caller, parent, kChangeEntryBits));
+  if (!TrustsKernel(caller, directory))
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckPermissionBits(reader_, caller, parent, kChangeEntryBits));
   if ((parent.mode & S_ISVTX) == 0 || parent.user_id == caller.user_id()) co_return Status{};
   const Result<Attributes> child = co_await reader_.RunQuery(MakePathLookup(directory, std::move(name)));
   if (child.code() == ErrorCode::kNotFound) co_return Status{};
@@ -196,7 +197,7 @@ Task<Status> PermissionChecker::CheckNewParent(Caller& caller, InodeId directory
   const Result<Attributes> child = co_await reader_.RunQuery(MakePathLookup(directory, std::move(name)));
   ROWAN_CO_RETURN_IF_ERROR(child);
   if (!S_ISDIR(child->mode) || TrustsKernel(caller, child->inode)) co_return Status{};
-  co_return co_await CheckBits(caller, *child, S_IWOTH);  // Its entry ".." changes.
+  co_return co_await CheckPermissionBits(reader_, caller, *child, S_IWOTH);  // Its entry ".." changes.
 }
 
 Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creation) {
@@ -206,21 +207,20 @@ Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creat
       !caller.MayKeepSetgid(parent)) {
     creation.mode &= ~S_ISGID;
   }
-  co_return co_await CheckBits(caller, parent, kChangeEntryBits);
+  co_return co_await CheckPermissionBits(reader_, caller, parent, kChangeEntryBits);
 }
 
 // The kernel still makes the parts of fs.protected_hardlinks that concern the type and the setuid and setgid bits.
 Task<Status> PermissionChecker::CheckLink(Caller& caller, const CreateLink& link) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes source, co_await GetCheckedPermissions(caller, link.inode));
   if (!CheckOwner(caller, source).ok() && caller.inspector().GetProtectionLevel("hardlinks") > 0) {
-    const Status status = co_await CheckBits(caller, source, kLinkSourceBits);
+    const Status status = co_await CheckPermissionBits(reader_, caller, source, kLinkSourceBits);
     ROWAN_CO_RETURN_IF_ERROR(status.code == ErrorCode::kPermissionDenied ? RequirePrivilege(false) : status);
   }
   co_return co_await CheckAccess(caller, link.directory, kChangeEntryBits);
 }
 
-Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttributes& change,
-                                                     FeatureVersion feature_version) {
+Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttributes& change) {
   const bool changes_owner = change.user_id || change.group_id;
   const bool changes_times = change.access_time || change.modification_time || change.sets_access_time_to_now ||
                              (change.sets_modification_time_to_now && !change.size);
@@ -239,7 +239,7 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
     }
   }
   const bool sets_current_times = change.sets_access_time_to_now && change.sets_modification_time_to_now;
-  if (!sets_current_times) change.required_owner_id = GetRequiredOwner(caller, inode, feature_version);
+  if (!sets_current_times) change.required_owner_id = GetRequiredOwner(caller, inode, client_.feature_version());
   if (TrustsKernelOwner(caller, change.inode)) co_return Status{};
 
   if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
@@ -247,7 +247,7 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
     // The kernel sends such a mode in the name of any writer, for example before an allocation. It is the current mode
     // if another write has just cleared the bits, but from a former owner that is taken for an fchmod.
     const bool is_former_owner_call = *change.mode == (inode.mode & ALLPERMS) &&
-                                      kernel_permissions_->Find(change.inode)->former_owner_id == caller.user_id();
+                                      kernel_permissions_.Find(change.inode)->former_owner_id == caller.user_id();
     const bool is_for_write = !changes_owner && !is_former_owner_call && !caller.is_squashed() &&
                               is_open_for_writing_(change.inode) && RemovesOnlyPrivilegeBits(inode, *change.mode);
     ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(is_for_write || caller.MayActAsOwner(inode)));
@@ -257,10 +257,10 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
   }
   if (!changes_times || caller.MayActAsOwner(inode)) co_return Status{};
   ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(sets_current_times));
-  co_return co_await CheckBits(caller, inode, S_IWOTH);
+  co_return co_await CheckPermissionBits(reader_, caller, inode, S_IWOTH);
 }
 
-Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& change, FeatureVersion feature_version) {
+Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& change) {
   const bool sets_access_acl = change.name == kAccessAclName && change.mode != XattrMode::kRemove;
   change.clears_setgid &= sets_access_acl;
   const bool is_acl = change.name.starts_with("system.");
@@ -274,9 +274,9 @@ Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& chang
   const bool is_sticky_directory = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
   if (is_acl || (change.name.starts_with("user.") && is_sticky_directory)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckOwner(caller, inode));
-    change.required_owner_id = GetRequiredOwner(caller, inode, feature_version);
+    change.required_owner_id = GetRequiredOwner(caller, inode, client_.feature_version());
   }
-  co_return is_acl ? Status{} : co_await CheckBits(caller, inode, S_IWOTH);
+  co_return is_acl ? Status{} : co_await CheckPermissionBits(reader_, caller, inode, S_IWOTH);
 }
 
 }  // namespace rowan

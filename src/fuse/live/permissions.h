@@ -6,23 +6,22 @@
 // Mode, owner and ACL come from a lease that changes of a directory's entries or of a file's data do not revoke.
 #pragma once
 
-#include "base/feature_version.h"
-#include "client/view_reader.h"
 #include "fuse/caller/caller.h"
 #include "fuse/live/kernel_permissions.h"
 
 namespace rowan {
 
+// By mode, ACL and capabilities. `bits` combines S_IROTH, S_IWOTH and S_IXOTH.
+Task<Status> CheckPermissionBits(ViewReader& reader, Caller& caller, Attributes inode, uint32_t bits);
+
 class PermissionChecker {
  public:
-  // `kernel_permissions` may be null if CheckAccess of a squashed caller is the only use.
-  PermissionChecker(ViewReader& reader, KernelPermissions* kernel_permissions,
+  PermissionChecker(VolumeClient& client, KernelPermissions& kernel_permissions,
                     std::function<bool(InodeId)> is_open_for_writing)
-      : reader_(reader),
+      : client_(client),
         kernel_permissions_(kernel_permissions),
         is_open_for_writing_(std::move(is_open_for_writing)) {}
 
-  // `bits` combines S_IROTH, S_IWOTH and S_IXOTH.
   Task<Status> CheckAccess(Caller& caller, InodeId inode, uint32_t bits);
   Task<Status> CheckOpen(Caller& caller, Attributes file, int flags);
   // For a CREATE that has found `file` in `directory`. The kernel checks nothing after that request.
@@ -30,7 +29,7 @@ class PermissionChecker {
   Task<Status> CheckReadXattr(Caller& caller, InodeId inode, std::string name);
   // It also removes from `operation` the setuid and setgid bits that the caller may not set or keep, and sets its
   // `required_owner_id`. It does not check changes of data or size.
-  Task<Status> CheckMutation(Caller& caller, Operation& operation, FeatureVersion feature_version);
+  Task<Status> CheckMutation(Caller& caller, Operation& operation);
 
  private:
   // Only the type, mode, owner and has_xattrs are fresh.
@@ -44,9 +43,6 @@ class PermissionChecker {
   // As GetPermissions, for an inode that the kernel may have checked without a request.
   Task<Result<Attributes>> RefreshPermissions(GetAttributesQuery query);
   Status CheckOwner(Caller& caller, const Attributes& inode);
-  // By mode and ACL alone.
-  Task<Result<bool>> IsGranted(Caller& caller, Attributes inode, uint32_t bits);
-  Task<Status> CheckBits(Caller& caller, Attributes inode, uint32_t bits);
   // Checks that `name` may be added, replaced or removed.
   Task<Status> CheckEntryChange(Caller& caller, InodeId directory, std::string name);
   // Checks that the inode behind `name` may move to another directory.
@@ -54,11 +50,12 @@ class PermissionChecker {
   Task<Status> CheckRename(Caller& caller, const RenameEntry& rename);
   Task<Status> CheckCreation(Caller& caller, CreateInode& creation);
   Task<Status> CheckLink(Caller& caller, const CreateLink& link);
-  Task<Status> CheckAttributeChange(Caller& caller, SetAttributes& change, FeatureVersion feature_version);
-  Task<Status> CheckXattrChange(Caller& caller, SetXattr& change, FeatureVersion feature_version);
+  Task<Status> CheckAttributeChange(Caller& caller, SetAttributes& change);
+  Task<Status> CheckXattrChange(Caller& caller, SetXattr& change);
 
-  ViewReader& reader_;
-  KernelPermissions* kernel_permissions_;
+  VolumeClient& client_;
+  ViewReader& reader_ = client_.reader();
+  KernelPermissions& kernel_permissions_;
   std::function<bool(InodeId)> is_open_for_writing_;
 };
 

@@ -2,76 +2,54 @@
 
 #include <cerrno>
 
-#include "fuse/device/replies.h"
-
 namespace rowan {
 
 RoutingFileSystem::RoutingFileSystem(FuseConnection& connection, ServerPool& pool, const LiveMountOptions& options,
                                      VolumeClientOptions client_options)
-    : FileSystem(connection),
+    : connection_(connection),
       has_volume_list_(options.has_all_volumes),
       snapshots_(connection, pool),
       volumes_(connection, pool, snapshots_, options, std::move(client_options)),
       volume_list_(connection, pool, volumes_) {}
 
-template <auto kOperation, RoutingFileSystem::Use kUse, typename... Arguments>
+template <auto kHandler, RoutingFileSystem::Use kUse, typename... Arguments>
 void RoutingFileSystem::Forward(fuse_req_t request, fuse_ino_t node, Arguments... arguments) {
-  const Route route = FromRequest(request).SelectRoute(request, node, kUse);
-  if (route.operations == nullptr) {
-    return;
-  }
-  if (const auto operation = route.operations->*kOperation) {
-    operation(request, route.node, arguments...);
-  } else {
-    fuse_reply_err(request, EOPNOTSUPP);  // ENOSYS would apply to all owners.
+  const RequestKind kind = kUse >= Use::kHandleChange ? RequestKind::kMutation : RequestKind::kQuery;
+  if (FileSystem* owner = FromRequest(request).SelectOwner(request, node, kUse)) {
+    StartHandler(*owner, kHandler, kind, request, node, std::move(arguments)...);
   }
 }
 
+// READDIRPLUS is left out: with zero timeouts the kernel would look every name up again anyway. No owner may answer
+// ENOSYS, after which the kernel would never send that request again, not even to a successor.
 fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
   using enum Use;
-  using Operations = fuse_lowlevel_ops;
-  Operations operations{.lookup = Forward<&Operations::lookup, kRead>,
-                        .getattr = Forward<&Operations::getattr, kInspection>,
-                        .setattr = Forward<&Operations::setattr, kChange>,
-                        .readlink = Forward<&Operations::readlink, kRead>,
-                        .mknod = Forward<&Operations::mknod, kChange>,
-                        .mkdir = Forward<&Operations::mkdir, kChange>,
-                        .unlink = Forward<&Operations::unlink, kChange>,
-                        .rmdir = Forward<&Operations::rmdir, kChange>,
-                        .read = Forward<&Operations::read, kRead>,
-                        .write = Forward<&Operations::write, kChange>,
-                        .flush = Forward<&Operations::flush, kRead>,
-                        .release = Forward<&Operations::release, kRead>,
-                        .fsync = Forward<&Operations::fsync, kRead>,
-                        .opendir = Forward<&Operations::opendir, kRead>,
-                        .readdir = Forward<&Operations::readdir, kRead>,
-                        .statfs = Forward<&Operations::statfs, kInspection>,
-                        .setxattr = Forward<&Operations::setxattr, kChange>,
-                        .listxattr = Forward<&Operations::listxattr, kInspection>,
-                        .removexattr = Forward<&Operations::removexattr, kChange>,
-                        .create = Forward<&Operations::create, kChange>,
-                        .getlk = Forward<&Operations::getlk, kRead>,
-                        .setlk = Forward<&Operations::setlk, kRead>,
-                        .flock = Forward<&Operations::flock, kRead>,
-                        .fallocate = Forward<&Operations::fallocate, kChange>,
-                        .lseek = Forward<&Operations::lseek, kRead>};
-  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    const bool is_change = (file->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY;
-    is_change ? Forward<&Operations::open, kChange>(request, node, file)
-              : Forward<&Operations::open, kRead>(request, node, file);
-  };
-  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
-    IsGovernedByMode(name) ? Forward<&Operations::getxattr, kRead>(request, node, name, capacity)
-                           : Forward<&Operations::getxattr, kInspection>(request, node, name, capacity);
-  };
-  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
-    if (const Route route = FromRequest(request).SelectRoute(request, directory, kChange); route.operations) {
-      route.operations->symlink(request, target, route.node, name);
-    }
-  };
+  fuse_lowlevel_ops operations{.lookup = Forward<&FileSystem::Lookup, kRead>,
+                               .getattr = Forward<&FileSystem::GetAttributes, kInspection>,
+                               .setattr = Forward<&LiveFileSystem::ChangeAttributes, kChange>,
+                               .readlink = Forward<&FileSystem::ReadSymlink, kRead>,
+                               .mknod = Forward<&LiveFileSystem::MakeNode, kChange>,
+                               .mkdir = Forward<&LiveFileSystem::MakeDirectory, kChange>,
+                               .unlink = Forward<&LiveFileSystem::RemoveFile, kChange>,
+                               .rmdir = Forward<&LiveFileSystem::RemoveDirectory, kChange>,
+                               .read = Forward<&FileSystem::Read, kRead>,
+                               .flush = Forward<&FileSystem::Flush, kHandleChange>,
+                               .release = Forward<&FileSystem::ReleaseFile, kHandleChange>,
+                               .fsync = Forward<&FileSystem::Sync, kHandleChange>,
+                               .opendir = Forward<&FileSystem::OpenDirectory, kRead>,
+                               .readdir = Forward<&FileSystem::ReadEntries<false>, kRead>,
+                               .statfs = Forward<&FileSystem::GetUsage, kInspection>,
+                               .listxattr = Forward<&FileSystem::ListXattrs, kInspection>,
+                               .removexattr = Forward<&LiveFileSystem::RemoveXattr, kChange>,
+                               .create = Forward<&LiveFileSystem::Create, kChange>,
+                               .getlk = Forward<&FileSystem::TestRangeLock, kRead>,
+                               .setlk = Forward<&FileSystem::SetRangeLock, kHandleChange>,
+                               .flock = Forward<&FileSystem::SetFlock, kHandleChange>,
+                               .fallocate = Forward<&LiveFileSystem::Allocate, kChange>,
+                               .lseek = Forward<&FileSystem::Seek, kRead>};
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-    SnapshotFileSystem::OwnsNode(node) ? Forward<&Operations::forget, kRead>(request, node, lookup_count)
-                                       : fuse_reply_none(request);
+    FromRequest(request).snapshots_.Forget(node, static_cast<int64_t>(lookup_count));
+    fuse_reply_none(request);
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     const VolumeTable::Volume* volume = FromRequest(request).FindVolume(node);
@@ -83,30 +61,45 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
   // SYNCFS: see TranslateRequest.
   operations.bmap = [](fuse_req_t request, auto...) {
     RoutingFileSystem& self = FromRequest(request);
-    self.connection().StartHandler(request, RequestKind::kMutation, self.SyncVolumes(request));
+    self.connection_.StartHandler(request, RequestKind::kMutation, self.SyncVolumes(request));
   };
-  AddTwoNodeOperations(operations);
+  AddIrregularOperations(operations);
   return operations;
 }
 
-void RoutingFileSystem::AddTwoNodeOperations(fuse_lowlevel_ops& operations) {
-  operations.rename = [](fuse_req_t request, fuse_ino_t source_directory, const char* source_name,
-                         fuse_ino_t target_directory, auto... arguments) {
-    if (const Route route = FromRequest(request).SelectRoute(request, source_directory, target_directory);
-        route.operations) {
-      route.operations->rename(request, route.node, source_name, target_directory, arguments...);
-    }
+// Those whose use depends on an argument, or that have a buffer or a second node.
+void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
+  using enum Use;
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    const bool is_change = (file->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY;
+    is_change ? Forward<&FileSystem::Open, kChange>(request, node, file)
+              : Forward<&FileSystem::Open, kHandleChange>(request, node, file);
+  };
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
+    IsGovernedByMode(name) ? Forward<&FileSystem::GetXattr, kRead>(request, node, name, capacity)
+                           : Forward<&FileSystem::GetXattr, kInspection>(request, node, name, capacity);
+  };
+  operations.setxattr = [](fuse_req_t request, auto node, const char* name, const char* value, size_t size, int flags) {
+    Forward<&LiveFileSystem::WriteXattr, kChange>(request, node, name, std::string(value, size), flags);
+  };
+  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t size, auto... arguments) {
+    Forward<&LiveFileSystem::Write, kChange>(request, node, Buffer::Copy({data, size}), arguments...);
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
+    Forward<&LiveFileSystem::MakeSymlink, kChange>(request, directory, name, target);
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t source, const char* name, fuse_ino_t target, auto... rest) {
+    if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
+    Forward<&LiveFileSystem::Rename, kChange>(request, source, name, target, rest...);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, const char* name) {
-    if (const Route route = FromRequest(request).SelectRoute(request, node, directory); route.operations) {
-      route.operations->link(request, route.node, directory, name);
-    }
+    if (!FromRequest(request).ConvertOtherNode(request, node, directory)) return;
+    Forward<&LiveFileSystem::MakeLink, kChange>(request, node, directory, name);
   };
-  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
-                                  fuse_file_info* source_file, fuse_ino_t target, auto... arguments) {
-    if (const Route route = FromRequest(request).SelectRoute(request, source, target); route.operations) {
-      route.operations->copy_file_range(request, route.node, source_offset, source_file, target, arguments...);
-    }
+  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t offset, fuse_file_info* file,
+                                  fuse_ino_t target, auto... rest) {
+    if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
+    Forward<&LiveFileSystem::CopyFileRange, kChange>(request, source, offset, file, target, rest...);
   };
 }
 
@@ -121,49 +114,34 @@ MutationJournal* RoutingFileSystem::FindMutationJournal(fuse_ino_t node) {
   return volume != nullptr && volume->attachment.client ? &volume->attachment.client->mutation_journal() : nullptr;
 }
 
-RoutingFileSystem::Route RoutingFileSystem::SelectRoute(fuse_req_t request, fuse_ino_t node, Use use) {
-  VolumeTable::Volume* volume = FindVolume(node);
-  LiveFileSystem* live_file_system = volume != nullptr ? volume->attachment.file_system.get() : nullptr;
-  if (live_file_system != nullptr) {
-    if (use == Use::kChange && !volume->state.is_writable) {
-      volume->needs_new_session = true;
-      fuse_reply_err(request, EROFS);
-      return {};
-    }
-    if (!live_operations_) {
-      live_operations_ = live_file_system->GetOperations();
-    }
-    volume->idle_time = {};
-    callback_target_ = live_file_system;
-    return {&*live_operations_, volume->GetNodeMap().GetInode(node).value()};
+FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use) {
+  VolumeTable::Volume* const volume = FindVolume(node);
+  const bool is_detached = volume != nullptr && !volume->attachment.file_system;
+  if (is_detached && (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != kRootInode)) {
+    connection_.StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
+                             AttachAndRepeat(request, *volume));
+    return nullptr;
   }
-  if (volume != nullptr && (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != kRootInode)) {
-    connection().StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
-                              AttachAndRepeat(request, *volume));
-    return {};
-  }
-  if (use == Use::kChange) {
+  if (use == Use::kChange && (volume == nullptr || !volume->state.is_writable)) {
+    if (volume != nullptr) volume->needs_new_session = true;
     fuse_reply_err(request, EROFS);
-    return {};
+    return nullptr;
   }
-  if (SnapshotFileSystem::OwnsNode(node)) {
-    callback_target_ = &snapshots_;
-    return {&snapshot_operations_, node};
-  }
-  callback_target_ = &volume_list_;
-  return {&volume_list_operations_, node};
+  if (SnapshotFileSystem::OwnsNode(node)) return &snapshots_;
+  if (volume == nullptr || is_detached) return &volume_list_;
+  volume->idle_time = {};
+  node = volume->GetNodeMap().GetInode(node).value();
+  return volume->attachment.file_system.get();
 }
 
-RoutingFileSystem::Route RoutingFileSystem::SelectRoute(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node) {
+bool RoutingFileSystem::ConvertOtherNode(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node) {
   const VolumeTable::Volume* volume = FindVolume(node);
   if (volume != FindVolume(other_node)) {
     fuse_reply_err(request, EXDEV);
-    return {};
+    return false;
   }
-  if (volume != nullptr) {
-    other_node = volume->GetNodeMap().GetInode(other_node).value();
-  }
-  return SelectRoute(request, node, Use::kChange);
+  if (volume != nullptr) other_node = volume->GetNodeMap().GetInode(other_node).value();
+  return true;
 }
 
 Task<Status> RoutingFileSystem::SyncVolumes(fuse_req_t request) {
@@ -173,7 +151,7 @@ Task<Status> RoutingFileSystem::SyncVolumes(fuse_req_t request) {
 
 Task<Status> RoutingFileSystem::AttachAndRepeat(fuse_req_t request, VolumeTable::Volume& volume) {
   ROWAN_CO_RETURN_IF_ERROR(co_await volumes_.AdvanceAttachment(volume));
-  connection().DispatchAgain(request);
+  connection_.DispatchAgain(request);
   co_return Status{};
 }
 

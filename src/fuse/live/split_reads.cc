@@ -29,12 +29,11 @@ BufferList SliceAvailableBytes(const BufferList& data, size_t offset, size_t len
 }  // namespace
 
 SplitReads::SplitReads(Runtime& runtime, CallerInspector& inspector, ViewReader& reader, size_t request_page_count,
-                       RangeReader read_range, AttributeFetcher fetch_attributes)
+                       RangeReader read_range)
     : inspector_(inspector),
       reader_(reader),
       request_page_count_(request_page_count),
       read_range_(std::move(read_range)),
-      fetch_attributes_(std::move(fetch_attributes)),
       sequences_(kMaxSequenceCount),
       remainders_(kMaxRemainderBytes),
       refusal_count_(runtime.metrics().GetValue("fuse_interrupted_split_reads_total")) {}
@@ -121,7 +120,7 @@ Task<Result<BufferList>> SplitReads::ReadAndVerify(CallPart part, Sequence& sequ
   }
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read_range_(part.inode, part.range));
   if (sequence.parts.empty()) co_return data;
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(part.inode));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(GetAttributesQuery{part.inode}));
   // Buffered writes change no version.
   if (!attributes.write_lease_holder && attributes.content_version <= sequence.parts.front().min_version) {
     co_return data;

@@ -16,12 +16,11 @@ namespace rowan {
 
 class SplitReads {
  public:
-  // Each returns one fresh version.
+  // Returns one fresh version.
   using RangeReader = std::function<Task<Result<BufferList>>(InodeId, ByteRange)>;
-  using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
 
   SplitReads(Runtime& runtime, CallerInspector& inspector, ViewReader& reader, size_t request_page_count,
-             RangeReader read_range, AttributeFetcher fetch_attributes);
+             RangeReader read_range);
 
   Task<Result<BufferList>> Read(CallPart part);
   // Call it if a previous process of this mount may have answered the first parts of calls.
@@ -56,7 +55,6 @@ class SplitReads {
   ViewReader& reader_;
   size_t request_page_count_;
   RangeReader read_range_;
-  AttributeFetcher fetch_attributes_;
   bool has_unknown_first_parts_ = false;
   LruCache<Key, Sequence> sequences_;
   LruCache<Key, BufferList> remainders_;

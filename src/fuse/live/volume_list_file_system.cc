@@ -1,6 +1,5 @@
 #include "fuse/live/volume_list_file_system.h"
 
-#include "fuse/device/replies.h"
 #include "fuse/immutable/virtual_directory.h"
 #include "rpc/schema/granted_volumes.h"
 
@@ -24,16 +23,6 @@ VolumeListFileSystem::VolumeListFileSystem(FuseConnection& connection, ServerPoo
       volumes_(volumes),
       root_attributes_(MakeVirtualRootAttributes(runtime().GetWallTime())) {}
 
-fuse_lowlevel_ops VolumeListFileSystem::GetOperations() const {
-  using Self = VolumeListFileSystem;
-  fuse_lowlevel_ops operations = FileSystem::GetOperations();
-  operations.lookup = kCallback<&Self::Lookup>;
-  operations.getattr = kCallback<&Self::GetAttributes>;
-  operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) { fuse_reply_open(request, file); };
-  operations.readdir = kCallback<&Self::ReadDirectory>;
-  return operations;
-}
-
 // A reader that lasts for one request renews no lease.
 Task<Result<FileSystem::InodeLocation>> VolumeListFileSystem::LocateInode(fuse_ino_t node) {
   VolumeTable::Volume& volume = volumes_.GetVolume(node);
@@ -44,10 +33,6 @@ Task<Result<FileSystem::InodeLocation>> VolumeListFileSystem::LocateInode(fuse_i
   std::shared_ptr<ViewReader> reader(new ViewReader(pool_, {volume.state.id}), save_floor_and_delete);
   reader->RaiseFloor(volume.attachment.client ? volume.attachment.client->reader().floor() : volume.floor);
   co_return InodeLocation{std::move(reader), kRootInode};
-}
-
-Task<Status> VolumeListFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
-  co_return node == FUSE_ROOT_ID ? ReplyUsage(request, {}) : co_await FileSystem::GetUsage(request, node);
 }
 
 // A known name is only confirmed by the gateway, which keeps the catalog off the I/O path.
@@ -138,22 +123,14 @@ Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t 
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 
-Task<Status> VolumeListFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
-                                                 fuse_file_info) {
-  if (offset == 0 || listed_volumes_.empty()) {
+Task<Status> VolumeListFileSystem::ReadDirectory(fuse_ino_t node, DirectoryReply reply) {
+  if (reply.is_first() || listed_volumes_.empty()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await FetchVolumes());
   }
-  DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
   reply.AddDotEntries(node, node);
   for (const VolumeInfo& volume : listed_volumes_) {
-    const uint64_t cookie = ComputeNameCookie(volume.name);
-    if (cookie <= reply.GetStartCookie()) {
-      continue;
-    }
     const fuse_ino_t root_node = NodeMap(volumes_.ChooseIndex(volume.id)).GetNode(kRootInode);
-    if (!reply.AddWithoutLookup(volume.name, root_node, S_IFDIR, cookie)) {
-      break;
-    }
+    reply.AddSortedEntry(volume.name, root_node, S_IFDIR, ComputeNameCookie(volume.name));
   }
   co_return reply.Send();
 }

@@ -13,8 +13,6 @@ class VolumeListFileSystem final : public FileSystem {
  public:
   VolumeListFileSystem(FuseConnection& connection, ServerPool& pool, VolumeTable& volumes);
 
-  fuse_lowlevel_ops GetOperations() const override;
-
  private:
   struct KnownName {
     fuse_ino_t node = 0;
@@ -22,15 +20,16 @@ class VolumeListFileSystem final : public FileSystem {
   };
 
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
-  bool MayHaveXattrs(fuse_ino_t node) const override { return node != FUSE_ROOT_ID; }
-  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
-  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  const Attributes* FindFixedAttributes(fuse_ino_t node) const override {
+    return node == FUSE_ROOT_ID ? &root_attributes_ : nullptr;
+  }
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Result<VolumeInfo>> FindVolume(std::string name);
   Task<Result<KnownName>> ResolveName(std::string name);
   Task<Status> FetchVolumes();
   Task<> RefreshRootTimes(Future<Status> result);
-  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
+  Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) override;
 
   ServerPool& pool_;
   VolumeTable& volumes_;

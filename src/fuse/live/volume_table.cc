@@ -166,11 +166,8 @@ Task<Status> VolumeTable::Attach(Volume& volume) {
     co_return status;
   }
   client->reader().RaiseFloor(volume.floor);
-  client->mutation_journal().SetRequestFilter(request_filter_);
   auto file_system = std::make_unique<LiveFileSystem>(connection_, *client, volume.GetNodeMap(), snapshots_, options_);
-  if (split_page_count_) {
-    file_system->JoinSplitCalls(*split_page_count_);
-  }
+  if (is_serving_) file_system->StartServing();
   volume.attachment = {std::move(client), std::move(file_system)};
   volume.state.is_attached = true;
   volume.record.Store(volume.state);
@@ -190,18 +187,9 @@ Task<Status> VolumeTable::Detach(Volume& volume) {
   return CloseAttachment(std::move(volume.attachment));
 }
 
-void VolumeTable::JoinSplitCalls(size_t request_page_count) {
-  split_page_count_ = request_page_count;
-  for (Volume* volume : ListAttachedVolumes()) {
-    volume->attachment.file_system->JoinSplitCalls(request_page_count);
-  }
-}
-
-void VolumeTable::SetRequestFilter(const std::function<bool(uint64_t)>& is_unanswered) {
-  request_filter_ = is_unanswered;
-  for (Volume* volume : ListAttachedVolumes()) {
-    volume->attachment.client->mutation_journal().SetRequestFilter(is_unanswered);
-  }
+void VolumeTable::StartServing() {
+  is_serving_ = true;
+  for (Volume* volume : ListAttachedVolumes()) volume->attachment.file_system->StartServing();
 }
 
 std::vector<VolumeTable::Volume*> VolumeTable::ListAttachedVolumes() {

@@ -50,10 +50,8 @@ class VolumeTable {
 
   // Takes over the predecessor's volumes without asking any server, or attaches the only volume.
   Task<Status> Start();
-  // Call it after INIT and before any request if the kernel splits calls. As in LiveFileSystem.
-  void JoinSplitCalls(size_t request_page_count);
-  // As in MutationJournal, for every present and future attachment.
-  void SetRequestFilter(const std::function<bool(uint64_t request_id)>& is_unanswered);
+  // As in LiveFileSystem, for every present and future attachment.
+  void StartServing();
   Task<> PrepareHandover();
   // As in LiveFileSystem, for every attached volume.
   Task<Status> FlushOpenFiles();
@@ -87,8 +85,7 @@ class VolumeTable {
   SnapshotFileSystem& snapshots_;
   const LiveMountOptions options_;
   const VolumeClientOptions client_options_;
-  std::optional<size_t> split_page_count_;
-  std::function<bool(uint64_t)> request_filter_;
+  bool is_serving_ = false;
   // The volume whose gateway advice the pool follows.
   const Volume* balanced_volume_ = nullptr;
   absl::node_hash_map<uint32_t, Volume> volumes_;  // By index.
