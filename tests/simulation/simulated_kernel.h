@@ -55,8 +55,6 @@ class SimulatedKernel final : public FuseConnection {
 
   bool is_resuming() const override { return false; }
   bool fails_inherited_requests() const override { return false; }
-  // It is for release mounts.
-  Task<> InvalidateEntry(uint64_t, std::string) override { co_return; }
 
   void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) override;
   void InvalidateAttributes(uint64_t node) override;

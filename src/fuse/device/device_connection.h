@@ -18,6 +18,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   // it ends the process instead. `on_ready` follows INIT and the dispatch of the inherited requests, and precedes the
   // first handler.
   Task<Status> Serve(MountedFileSystem& file_system, std::function<void()> on_ready = [] {});
+  Task<> InvalidateEntry(uint64_t directory, std::string name);
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
 
@@ -26,7 +27,6 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   bool is_resuming() const override { return supervisor_.is_resuming(); }
   bool fails_inherited_requests() const override { return supervisor_.fails_inherited_requests(); }
   void InvalidateAttributes(uint64_t node) override;
-  Task<> InvalidateEntry(uint64_t directory, std::string name) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
   Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) override;

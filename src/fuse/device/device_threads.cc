@@ -59,12 +59,13 @@ Task<> DeviceThreads::ReadOnLoop() {
 }
 
 bool DeviceThreads::ReadBatchOnLoop(size_t max_cost) {
-  ReadOutcome outcome{};
-  for (size_t cost = 0; cost < max_cost && (outcome = ReadRequest(loop_reader_)) != ReadOutcome::kNothing;) {
-    cost += outcome == ReadOutcome::kQueuedLarge ? kLargeRequestCost : 1;
+  for (size_t cost = 0; cost < max_cost;) {
+    RequestSlot* const slot = ReadRequest(loop_receive_slot_);
+    if (slot == nullptr) return false;
+    cost += slot->header.len < kLargeMessageBytes ? 1 : kLargeRequestCost;
+    handler_.HandleRequest(slots_.MoveRequest(*slot));
   }
-  DispatchRequests();
-  return outcome != ReadOutcome::kNothing;
+  return true;
 }
 
 void DeviceThreads::WriteRemainingReplies() {
@@ -76,6 +77,7 @@ void DeviceThreads::Stop() {
   JoinThreads();
   loop_reading_.Cancel();
   WriteRemainingReplies();
+  DispatchRequests();
   ReadBatchOnLoop(16 * kMaxLoopBatchCost);  // A file may have been closed just now.
 }
 
@@ -181,41 +183,35 @@ bool DeviceThreads::DoWork(Reader& reader, TimePoint start_time) {
 }
 
 bool DeviceThreads::ReceiveRequest(Reader& reader) {
-  const ReadOutcome outcome = ReadRequest(reader);
-  if (outcome == ReadOutcome::kNothing || outcome == ReadOutcome::kAnswered) return outcome == ReadOutcome::kAnswered;
+  RequestSlot* const slot = ReadRequest(reader.receive_slot);
+  if (slot == nullptr) return false;
+  if (handler_.TryAnswerConcurrently(*slot)) {
+    slot->Clear();
+    return true;
+  }
+  RequestSlot& request = slots_.MoveRequest(*slot);
   std::unique_lock lock(request_mutex_);
-  const bool needs_post = !requests_.empty() && !std::exchange(is_dispatch_posted_, true);
+  const bool needs_post = requests_.empty();
+  requests_.push_back(&request);
   lock.unlock();
   if (needs_post) receiver_.remote().Post([](DeviceThreads& self) { self.DispatchRequests(); });
   return true;
 }
 
-DeviceThreads::ReadOutcome DeviceThreads::ReadRequest(Reader& reader) {
-  if (reader.receive_slot == nullptr) reader.receive_slot = &slots_.AllocateReceiveSlot();
-  RequestSlot& slot = *reader.receive_slot;
-  const ssize_t size = read(device_, slot.GetBuffer().data(), RequestSlot::kCapacity);
-  const int error_number = size < 0 ? errno : 0;
-  slot.is_complete = size > 0;
-  if (size <= 0) {
-    if (error_number != EAGAIN && error_number != EINTR && error_number != ENOENT && !is_stopping_.exchange(true)) {
-      receiver_.remote().Post([error_number](DeviceThreads& self) { self.handler_.HandleDisconnection(error_number); });
-    }
-    return ReadOutcome::kNothing;
+RequestSlot* DeviceThreads::ReadRequest(RequestSlot*& receive_slot) {
+  if (receive_slot == nullptr) receive_slot = &slots_.AllocateReceiveSlot();
+  receive_slot->is_complete = read(device_, receive_slot->GetBuffer().data(), RequestSlot::kCapacity) > 0;
+  if (receive_slot->is_complete) return receive_slot;
+  const int error_number = errno;
+  if (error_number != EAGAIN && error_number != EINTR && error_number != ENOENT && !is_stopping_.exchange(true)) {
+    receiver_.remote().Post([error_number](DeviceThreads& self) { self.handler_.HandleDisconnection(error_number); });
   }
-  if (handler_.TryAnswerConcurrently(slot)) {
-    slot.Clear();
-    return ReadOutcome::kAnswered;
-  }
-  RequestSlot& request = slots_.MoveRequest(slot);
-  const std::lock_guard lock(request_mutex_);
-  requests_.push_back(&request);
-  return std::cmp_less(size, kLargeMessageBytes) ? ReadOutcome::kQueued : ReadOutcome::kQueuedLarge;
+  return nullptr;
 }
 
 void DeviceThreads::DispatchRequests() {
   std::unique_lock lock(request_mutex_);
   const auto requests = std::exchange(requests_, {});
-  is_dispatch_posted_ = false;
   lock.unlock();
   for (RequestSlot* request : requests) handler_.HandleRequest(*request);
 }

@@ -74,8 +74,6 @@ class DeviceThreads {
     std::thread thread;
   };
 
-  enum class ReadOutcome : uint8_t { kNothing, kAnswered, kQueued, kQueuedLarge };
-
   Task<> ReadOnLoop();
   // Returns false if the device has become empty.
   bool ReadBatchOnLoop(size_t max_cost);
@@ -88,7 +86,8 @@ class DeviceThreads {
   // Writes a reply or receives requests. Returns false if there was neither.
   bool DoWork(Reader& reader, TimePoint start_time);
   bool ReceiveRequest(Reader& reader);
-  ReadOutcome ReadRequest(Reader& reader);
+  // Returns `receive_slot`, which it allocates at the first call, or null if there is no request.
+  RequestSlot* ReadRequest(RequestSlot*& receive_slot);
   void DispatchRequests();
   bool WriteQueuedReply();
   void AdjustThreadCount(Reader& reader, TimePoint now);
@@ -110,11 +109,10 @@ class DeviceThreads {
   std::atomic<size_t> started_count_ = 0;
   std::mutex thread_mutex_;  // Guards changes of the two counts.
   std::array<Reader, kMaxThreadCount> readers_;
-  Reader loop_reader_;
+  RequestSlot* loop_receive_slot_ = nullptr;
 
-  alignas(kCacheLineBytes) SpinMutex request_mutex_;  // Guards the two members below.
+  alignas(kCacheLineBytes) SpinMutex request_mutex_;  // Guards `requests_`.
   absl::InlinedVector<RequestSlot*, 8> requests_;
-  bool is_dispatch_posted_ = false;
 
   alignas(kCacheLineBytes) SpinMutex reply_mutex_;  // Guards `replies_`.
   std::deque<Reply> replies_;

@@ -26,7 +26,7 @@ Task<Status> FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
 
 Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, ByteRange whole_range) {
   const auto [offset, size] = whole_range;
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
   BufferList data;
   // The kernel takes a short reply for the end of the file, and may ask for more than kMaxIoBytes.
   for (bool is_complete = size == 0; !is_complete;) {
@@ -84,7 +84,7 @@ Task<Status> FileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset,
 Task<Status> FileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
   const Attributes* const attributes = FindFixedAttributes(node);
   if (attributes != nullptr && !attributes->inode) co_return ReplyUsage(request, {});
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->RunQuery(GetUsageQuery{}));
   co_return ReplyUsage(request, usage);
 }

@@ -54,7 +54,7 @@ class FileSystem {
 
   virtual Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) = 0;
   // Where to read `node` from, once it is safe to read.
-  virtual Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) = 0;
+  virtual Result<InodeLocation> LocateInode(fuse_ino_t node) = 0;
   // Null unless they are known without asking a server. Their `inode` is 0 if no volume stores the node.
   virtual const Attributes* FindFixedAttributes(fuse_ino_t /*node*/) const { return nullptr; }
 
@@ -67,7 +67,7 @@ class FileSystem {
 
   template <typename Query>
   Task<Result<typename Query::Answer>> QueryInode(fuse_ino_t node, Query query) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
+    ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
     query.inode = location.inode;
     co_return co_await location.reader->RunQuery(std::move(query));
   }

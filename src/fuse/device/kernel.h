@@ -26,9 +26,8 @@ class Kernel {
 
   // Also drops the ACLs. It waits for no request.
   virtual void InvalidateAttributes(uint64_t node) = 0;
-  // These wait for kernel locks that a request may hold.
-  virtual Task<> InvalidateEntry(uint64_t directory, std::string name) = 0;
-  // It first writes back the dirty pages. An empty `range` extends to the end of the file.
+  // It waits for kernel locks that a request may hold, and first writes back the dirty pages. An empty `range` extends
+  // to the end of the file.
   virtual Task<> InvalidateContent(uint64_t node, ByteRange range) = 0;
   // Raises the kernel's file size to at least `size`. Unlike a reply with attributes, it zeroes no part of any page. It
   // does not suspend without `may_have_pages`, which says whether a page can be locked or dirty.

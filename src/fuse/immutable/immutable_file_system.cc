@@ -189,16 +189,16 @@ Status ImmutableFileSystem::ReplyAbsent(fuse_req_t request) {
 }
 
 // Any of the node's trees has the same bytes. The newest is the last to be retired, and the likeliest to be cached.
-Task<Result<FileSystem::InodeLocation>> ImmutableFileSystem::LocateInode(fuse_ino_t id) {
+Result<FileSystem::InodeLocation> ImmutableFileSystem::LocateInode(fuse_ino_t id) {
   const Node* node = FindNode(id);
-  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  if (node == nullptr) return MakeError(ErrorCode::kStale);
   std::shared_ptr<ViewReader> newest;
   for (const auto& known : node->readers) {
     const auto reader = known.lock();
     if (reader && (!newest || reader->view() > newest->view())) newest = reader;
   }
-  if (!newest) co_return MakeError(ErrorCode::kStale);
-  co_return InodeLocation{std::move(newest), node->attributes.inode};
+  if (!newest) return MakeError(ErrorCode::kStale);
+  return InodeLocation{std::move(newest), node->attributes.inode};
 }
 
 const Attributes* ImmutableFileSystem::FindFixedAttributes(fuse_ino_t id) const {
@@ -208,7 +208,7 @@ const Attributes* ImmutableFileSystem::FindFixedAttributes(fuse_ino_t id) const 
 
 Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(directory));
   const NodeKey key = FindNode(directory)->key;
   const Result<Attributes> attributes = co_await directories_.Lookup(location.reader, location.inode, std::move(name));
   if (attributes.code() == ErrorCode::kNotFound) co_return ReplyAbsent(request);
@@ -230,7 +230,7 @@ Task<Status> ImmutableFileSystem::ReadDirectory(fuse_ino_t id, DirectoryReply re
 }
 
 Task<Status> ImmutableFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(directory));
   const NodeKey directory_key = FindNode(directory)->key;
   const uint64_t after_cookie = directory_offsets().GetCookie(reply.GetStartCookie());
   ROWAN_CO_ASSIGN_OR_RETURN(

@@ -69,7 +69,7 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   static Status ReplyAbsent(fuse_req_t request);
   Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root = kRootInode);
 
-  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  Result<InodeLocation> LocateInode(fuse_ino_t node) override;
 
   // Of the name that leads to the node `key`, in seconds.
   virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }

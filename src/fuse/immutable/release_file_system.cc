@@ -28,12 +28,12 @@ std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}",
 }  // namespace
 
 ReleaseFileSystem::ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites,
-                                     DiskCache& disk_cache)
+                                     ReleaseContent& content)
     : ImmutableFileSystem(connection),
       device_(connection),
       client_(client),
       sites_(sites),
-      content_(sites, disk_cache),
+      content_(content),
       mount_time_(runtime().GetWallTime()),
       pins_(runtime(), &connection.retained_memory()),
       job_tag_(ComputeJobTag(connection.options().mount_point)),
@@ -269,7 +269,7 @@ std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<Rel
 }
 
 Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
-  co_await connection().InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
+  co_await device_.InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
   co_await runtime().Sleep(kForgetDelay);
   if (!IsKnownToKernel(number)) co_return;
   // It is in use. Until it is looked up again, getcwd takes it for deleted and the next invalidation cannot find it.

@@ -19,7 +19,7 @@ namespace rowan {
 
 class ReleaseFileSystem final : public ImmutableFileSystem {
  public:
-  ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
+  ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites, ReleaseContent& content);
   ~ReleaseFileSystem() override;
 
   // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
@@ -27,8 +27,6 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   void EnablePrefetching(std::string channel) {
     prefetcher_.emplace(sites_, std::move(channel), content_, directories());
   }
-  void EnableOverflow(std::string channel) { content_.EnableOverflow(std::move(channel)); }
-  void SetCacheGroup(CacheGroup& group) { content_.SetCacheGroup(group); }
   fuse_lowlevel_ops GetOperations() const override;
   bool HasConcurrentLookups() const override { return true; }
   std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
@@ -71,7 +69,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   DeviceConnection& device_;
   ReleaseClient& client_;
   ServerPool& sites_;
-  ReleaseContent content_;
+  ReleaseContent& content_;
   std::optional<ReleasePrefetcher> prefetcher_;
   WallTime mount_time_;
   std::string release_listing_;  // Of `releases`, as for RecordListing.

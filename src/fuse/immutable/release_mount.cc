@@ -22,13 +22,13 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
       LogWarning("{}", error);
     }
   }
-  const MountOptions mount{std::move(options.mount_point), std::move(options.source_name), options.allows_other_users,
-                           /*is_read_only=*/true, options.selinux_contexts};
-  DeviceConnection connection(runtime, supervisor, {mount, ReleaseFileSystem::kCapabilities});
-  ReleaseFileSystem file_system(connection, client, sites, *disk_cache);
-  if (options.prefetches) file_system.EnablePrefetching(connection.options().source_name);
-  if (options.uses_gateways) file_system.EnableOverflow(connection.options().source_name);
-  if (cache_group) file_system.SetCacheGroup(*cache_group);
+  ReleaseContent content(sites, *disk_cache);
+  if (options.uses_gateways) content.EnableOverflow(options.source_name);
+  if (cache_group) content.SetCacheGroup(*cache_group);
+  options.is_read_only = true;
+  DeviceConnection connection(runtime, supervisor, {options, ReleaseFileSystem::kCapabilities});
+  ReleaseFileSystem file_system(connection, client, sites, content);
+  if (options.prefetches) file_system.EnablePrefetching(options.source_name);
   co_await file_system.RestoreState();
   const Status status = co_await connection.Serve(file_system);
   co_await disk_cache->Flush();

@@ -10,14 +10,8 @@
 
 namespace rowan {
 
-struct ReleaseMountOptions {
-  // An absolute path.
-  std::string mount_point;
-  // Shown in /proc/mounts: the channel's name.
-  std::string source_name;
-  // Lets other users access the mount. A mount made by root always does.
-  bool allows_other_users = false;
-  SelinuxContexts selinux_contexts;
+// `source_name` is the channel. The mount is read-only whatever `is_read_only` is.
+struct ReleaseMountOptions : MountOptions {
   bool prefetches = true;
   // Whether near gateways take reads while the site queues.
   bool uses_gateways = true;

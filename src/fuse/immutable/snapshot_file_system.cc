@@ -71,7 +71,7 @@ Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, 
   if (!caller.is_squashed() || FindListKey(id)) {
     co_return Status{};
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(id));
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(id));
   co_return co_await CheckPermissionBits(*location.reader, caller, node->attributes, bits);
 }
 

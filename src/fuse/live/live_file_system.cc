@@ -54,9 +54,9 @@ LiveFileSystem::~LiveFileSystem() {
   client_.SetHeldInodeLister([] { return std::vector<InodeId>(); });
 }
 
-Task<Result<FileSystem::InodeLocation>> LiveFileSystem::LocateInode(fuse_ino_t node) {
+Result<FileSystem::InodeLocation> LiveFileSystem::LocateInode(fuse_ino_t node) {
   // The client outlives this object, so the pointer owns nothing.
-  co_return InodeLocation{{std::shared_ptr<void>(), &client_.reader()}, InodeId(node)};
+  return InodeLocation{{std::shared_ptr<void>(), &client_.reader()}, InodeId(node)};
 }
 
 // The client gives up an unlinked inode one renewal interval after it has learned of the unlink, which covers the time

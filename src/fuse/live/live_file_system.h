@@ -51,7 +51,7 @@ class LiveFileSystem final : public FileSystem {
   // Removes its handle unless the kernel has received it.
   class PendingHandle;
 
-  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  Result<InodeLocation> LocateInode(fuse_ino_t node) override;
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   bool IsOpenForWriting(InodeId inode) const;

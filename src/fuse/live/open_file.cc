@@ -24,7 +24,7 @@ bool MaySucceedLater(const Status& status) {
 }  // namespace
 
 OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, InodeId inode)
-    : runtime_(kernel.runtime()), inspector_(kernel.inspector()), client_(client), inode_(inode) {}
+    : runtime_(kernel.runtime()), inspector_(kernel.inspector()), client_(client), state_{inode} {}
 
 OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     : OpenFile(kernel, client, record.Load<State>().inode) {
@@ -61,7 +61,7 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   }
   state_.handles.erase(handle);
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
-  if (!has_handles()) client_.ForgetLocks(inode_);
+  if (!has_handles()) client_.ForgetLocks(inode());
   RetainState();
 }
 
@@ -70,7 +70,7 @@ Task<Status> OpenFile::RemoveHandleLocks(uint64_t handle) {
   for (const auto& [holder, lock_handle] : std::map(state_.lock_handles)) {
     if (lock_handle != handle) continue;
     const Status status = co_await RemoveHolderLocks(holder);
-    if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode_, status);
+    if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode(), status);
     if (MaySucceedLater(status)) co_return status;
   }
   co_return Status{};
@@ -106,7 +106,8 @@ void OpenFile::FailHandles() {
 
 Status OpenFile::CheckHandle(uint64_t handle) const {
   if (!state_.failed_handles.contains(handle)) return {};
-  return MakeError(ErrorCode::kIoError, "inode {} has lost buffered writes since handle {} was opened", inode_, handle);
+  return MakeError(ErrorCode::kIoError, "inode {} has lost buffered writes since handle {} was opened", inode(),
+                   handle);
 }
 
 Status OpenFile::CheckAllHandles() const {
@@ -127,9 +128,9 @@ void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
 Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
   if (!state_.is_unfinished) co_return Status{};
-  const auto result = co_await client_.Mutate(CloseFile{inode_, state_.failure});
+  const auto result = co_await client_.Mutate(CloseFile{inode(), state_.failure});
   if (!result.ok() && result.code() != ErrorCode::kStale) {
-    LogWarning("cannot mark inode {} as finished: {}", inode_, result.status());
+    LogWarning("cannot mark inode {} as finished: {}", inode(), result.status());
     co_return result.status();
   }
   state_.is_unfinished = false;
@@ -145,7 +146,7 @@ void OpenFile::RecordResult(const MutationResult& result) {
 
 Task<> OpenFile::UnchargeIfNameless() {
   if (is_nameless_ && state_.is_unfinished && client_.feature_version() >= kFeatureVersion3) {
-    std::ignore = co_await client_.Mutate(UnchargeFile{inode_});  // After a failure, Finish does it.
+    std::ignore = co_await client_.Mutate(UnchargeFile{inode()});  // After a failure, Finish does it.
   }
 }
 
@@ -187,7 +188,7 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
 Task<Status> OpenFile::CommitLock(FileLock lock) {
   // An unlock that fails or is cancelled may still apply.
   if (lock.type == LockType::kUnlocked) held_lock_type_ = LockType::kUnlocked;
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(rowan::SetLock{inode_, lock}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(rowan::SetLock{inode(), lock}));
   held_lock_type_ = result.held_lock_type;
   co_return Status{};
 }
@@ -203,14 +204,14 @@ Task<Status> OpenFile::AcquireMappingLock() {
     }
     const auto is_overdue = [&] { return runtime_.Now() > deadline; };
     const Status status = co_await WaitForLock(lock, [&] { return !needs_mapping_lock() || is_overdue(); });
-    if (is_overdue()) co_return MakeError(ErrorCode::kIoError, "another host has locked and mapped inode {}", inode_);
+    if (is_overdue()) co_return MakeError(ErrorCode::kIoError, "another host has locked and mapped inode {}", inode());
     if (status.code != ErrorCode::kInterrupted) ROWAN_CO_RETURN_IF_ERROR(status);
   }
 }
 
 Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
   if (lock_mutex_.available() == 0) const auto permit = co_await lock_mutex_.Acquire();
-  co_return co_await client_.reader().RunQuery(TestLockQuery{inode_, client_.session(), lock});
+  co_return co_await client_.reader().RunQuery(TestLockQuery{inode(), client_.session(), lock});
 }
 
 // Polls with a query, which costs no log entry. An unlock on this host ends the wait at once.
@@ -235,7 +236,7 @@ Task<Status> OpenFile::RemoveHolderLocks(LockHolder holder) {
   const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
   ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
   state_.lock_handles.erase(holder);
-  if (state_.lock_handles.empty()) client_.ForgetLocks(inode_);
+  if (state_.lock_handles.empty()) client_.ForgetLocks(inode());
   RetainState();
   lock_changed_.NotifyAll();
   co_return Status{};

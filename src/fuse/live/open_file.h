@@ -17,7 +17,7 @@ class OpenFile {
   // For a file that is open from the predecessor's time.
   OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record);
 
-  InodeId inode() const { return inode_; }
+  InodeId inode() const { return state_.inode; }
   const std::map<uint64_t, bool>& handles() const { return state_.handles; }
   void AddHandle(uint64_t handle, bool is_writable);
   // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
@@ -51,7 +51,7 @@ class OpenFile {
 
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
   // As in VolumeClient.
-  Task<Status> Flush() { return client_.Flush(inode_); }
+  Task<Status> Flush() { return client_.Flush(inode()); }
 
   // Call it when buffered changes are lost. The present handles may have seen them, so they fail until ClearFailure.
   void FailHandles();
@@ -106,8 +106,7 @@ class OpenFile {
   Runtime& runtime_;
   CallerInspector& inspector_;
   VolumeClient& client_;
-  InodeId inode_;
-  State state_{inode_};
+  State state_;
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool is_page_cached_ = false;
   bool is_nameless_ = false;

@@ -24,7 +24,7 @@ VolumeListFileSystem::VolumeListFileSystem(FuseConnection& connection, ServerPoo
       root_attributes_(MakeVirtualRootAttributes(runtime().GetWallTime())) {}
 
 // A reader that lasts for one request renews no lease.
-Task<Result<FileSystem::InodeLocation>> VolumeListFileSystem::LocateInode(fuse_ino_t node) {
+Result<FileSystem::InodeLocation> VolumeListFileSystem::LocateInode(fuse_ino_t node) {
   VolumeTable::Volume& volume = volumes_.GetVolume(node);
   const auto save_floor_and_delete = [&volume](ViewReader* reader) {
     volume.floor = std::max(volume.floor, reader->floor());
@@ -32,7 +32,7 @@ Task<Result<FileSystem::InodeLocation>> VolumeListFileSystem::LocateInode(fuse_i
   };
   std::shared_ptr<ViewReader> reader(new ViewReader(pool_, {volume.state.id}), save_floor_and_delete);
   reader->RaiseFloor(volume.attachment.client ? volume.attachment.client->reader().floor() : volume.floor);
-  co_return InodeLocation{std::move(reader), kRootInode};
+  return InodeLocation{std::move(reader), kRootInode};
 }
 
 // A known name is only confirmed by the gateway, which keeps the catalog off the I/O path.

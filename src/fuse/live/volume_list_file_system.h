@@ -19,7 +19,7 @@ class VolumeListFileSystem final : public FileSystem {
     Attributes attributes;
   };
 
-  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  Result<InodeLocation> LocateInode(fuse_ino_t node) override;
   const Attributes* FindFixedAttributes(fuse_ino_t node) const override {
     return node == FUSE_ROOT_ID ? &root_attributes_ : nullptr;
   }

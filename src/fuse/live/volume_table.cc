@@ -16,19 +16,15 @@ constexpr Duration kMaxSweepInterval = 1s;
 constexpr Duration kMinTrimmedIdleTime = 2s;
 constexpr Duration kTransitionShutdownTimeout = 3s;
 
-// A session that cannot be closed expires by itself.
-Task<> CloseClient(VolumeClient& client) {
-  if (const Status status = co_await client.Close(); !status.ok()) {
-    LogWarning("cannot close the session on volume {:?}: {}", client.volume().name, status);
-  }
-}
-
 Task<Status> CloseAttachment(VolumeTable::Attachment argument) {
   // A parameter would outlive the completion, and with it the retained records.
   const VolumeTable::Attachment attachment = std::move(argument);
   attachment.client->mutation_journal().SetRequestFilter(nullptr);
   Status status = co_await attachment.file_system->Shutdown();
-  co_await CloseClient(*attachment.client);
+  // A session that cannot be closed expires by itself.
+  if (const Status close_status = co_await attachment.client->Close(); !close_status.ok()) {
+    LogWarning("cannot close the session on volume {:?}: {}", attachment.client->volume().name, close_status);
+  }
   co_return status;
 }
 
