@@ -24,7 +24,7 @@ class SimulatedKernel final : public FuseConnection {
 
   SimulatedKernel(Runtime& runtime, RetainedMemory& memory)
       : FuseConnection(memory, {.page_limit = kRequestPageCount}), runtime_(runtime) {}
-  ~SimulatedKernel() override { handlers().Cancel(); }
+  ~SimulatedKernel() override { CancelHandlers(); }
 
   Task<Status> Mount(ServerPool& pool, VolumeClientOptions options);
 

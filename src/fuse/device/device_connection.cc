@@ -103,7 +103,7 @@ Status DeviceConnection::Mount() {
 }
 
 void DeviceConnection::Unmount() {
-  handlers().Cancel();
+  CancelHandlers();
   threads_.reset();
   slots_.reset();
   DetachMount(supervisor_.mount(), options().mount_point);

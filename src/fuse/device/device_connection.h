@@ -12,7 +12,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
  public:
   DeviceConnection(PosixRuntime& runtime, SupervisorLink& supervisor, FuseOptions options)
       : FuseConnection(supervisor.retained_memory(), std::move(options)), runtime_(runtime), supervisor_(supervisor) {}
-  ~DeviceConnection() override { handlers().Cancel(); }
+  ~DeviceConnection() override { CancelHandlers(); }
 
   // Mounts or takes the predecessor's mount over, serves and unmounts. No handler is running afterwards. At a handover
   // it ends the process instead. `on_ready` follows INIT and the dispatch of the inherited requests, and precedes the

@@ -158,6 +158,11 @@ void FuseConnection::DispatchAgain(fuse_req_t request) {
   Dispatch(requests_.at(current_task_context).message, is_interrupted);
 }
 
+void FuseConnection::CancelHandlers() {
+  handlers_.Cancel();
+  for (const auto& [id, request] : std::exchange(requests_, {})) fuse_reply_none(request.library_request);
+}
+
 Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
   const fuse_in_header& header = requests_.at(current_task_context).header;
   const bool may_precede_unmount =

@@ -51,6 +51,7 @@ class FuseConnection : public Kernel {
     return *static_cast<FuseConnection*>(fuse_req_userdata(request));
   }
   void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
+    requests_.at(current_task_context).library_request = request;
     handlers_.Spawn(RunHandler(request, kind, std::move(handler)));
   }
   // In place of a reply: passes the handler's request to its libfuse callback once more.
@@ -84,6 +85,7 @@ class FuseConnection : public Kernel {
     fuse_in_header header{};
     std::span<char> message;
     std::shared_ptr<WatchedReply> watched_reply;
+    fuse_req_t library_request = nullptr;  // Set once it has a handler.
   };
 
   FuseConnection(RetainedMemory& memory, FuseOptions options) : memory_(memory), options_(std::move(options)) {}
@@ -98,8 +100,9 @@ class FuseConnection : public Kernel {
 
   const absl::flat_hash_map<uint64_t, Request>& requests() const { return requests_; }
   const std::shared_ptr<fuse_session>& library() const { return library_; }
-  // Cancel them before the subclass is destroyed.
   TaskGroup& handlers() { return handlers_; }
+  // Leaves their requests unanswered. Call it before the subclass is destroyed.
+  void CancelHandlers();
 
  private:
   void Negotiate(fuse_conn_info& connection);
