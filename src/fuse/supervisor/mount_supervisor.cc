@@ -49,7 +49,7 @@ class MountSupervisor {
     } else {
       LogWarning("this mount cannot be taken over: {}", listener.status());
     }
-    std::exchange(peer_, {}).Send({kCommit});
+    SendMessage(std::exchange(peer_, {}), {kCommit});
     options_.on_ready(server_.id);
     has_served_ = true;
     const Status status = SuperviseServers();
@@ -63,7 +63,7 @@ class MountSupervisor {
   Status DisplacePredecessor() {
     ControlChannel predecessor = ControlChannel::Connect(options_.state_directory);
     std::vector<FileDescriptor> files;
-    const std::optional<ControlMessage> offer = predecessor.Receive(&files);
+    const std::optional<ControlMessage> offer = ReceiveMessage(predecessor, &files);
     if (!offer || files.size() < 3) return {};
     const MountDescription& description = offer->mount;
     MountResources resources{
@@ -74,13 +74,13 @@ class MountSupervisor {
         return MakeError(ErrorCode::kBusy, "the mount on {:?} already uses the state directory {:?}",
                          description.mount_point, options_.state_directory);
       }
-      predecessor.Send({kVacate});
-      const std::optional<ControlMessage> reply = predecessor.Receive();
+      SendMessage(predecessor, {kVacate});
+      const std::optional<ControlMessage> reply = ReceiveMessage(predecessor);
       return reply ? reply->GetStatus() : Status();
     }
     ROWAN_RETURN_IF_ERROR(CheckTakeover(description));
-    predecessor.Send({kSuspend});
-    if (!predecessor.Receive()) return {};  // The mount has just ended.
+    SendMessage(predecessor, {kSuspend});
+    if (!ReceiveMessage(predecessor)) return {};  // The mount has just ended.
     resources_ = std::move(resources);
     peer_ = std::move(predecessor);
     return {};
@@ -172,25 +172,26 @@ class MountSupervisor {
     ControlChannel successor = listener_.Accept();
     if (!HasMount()) return;
     const KernelMount& mount = resources_.mount;
-    successor.Send({kOffer, {kRetainedFormatVersion, options_.source, options_.mount_point, mount.device_number}},
-                   {mount.device.get(), resources_.request_file.get(), resources_.record_file.get()});
+    SendMessage(successor,
+                {kOffer, {kRetainedFormatVersion, options_.source, options_.mount_point, mount.device_number}},
+                {mount.device.get(), resources_.request_file.get(), resources_.record_file.get()});
     peer_ = std::move(successor);
   }
 
   // Returns true if `successor` has taken the mount over.
   bool ServeSuccessor(const ControlChannel& successor) {
-    const std::optional<ControlMessage> request = successor.Receive();
+    const std::optional<ControlMessage> request = ReceiveMessage(successor);
     if (!request) return false;
     StopServer();
     if (is_stopping_ || !HasMount()) return false;
     if (request->type == kVacate) {
       const Status status = options_.vacate_state_directory();
       if (status.ok()) listener_.Remove();
-      successor.Send({kDone, {}, status.code, status.message});
+      SendMessage(successor, {kDone, {}, status.code, status.message});
       return false;
     }
-    successor.Send({kDone});
-    if (!successor.Receive()) return false;
+    SendMessage(successor, {kDone});
+    if (!ReceiveMessage(successor)) return false;
     resources_ = {};
     listener_ = {};
     return true;
@@ -198,7 +199,7 @@ class MountSupervisor {
 
   void StopServer() {
     is_restart_planned_ = true;
-    server_.channel.Send({kHandOver});
+    SendMessage(server_.channel, {kHandOver});
     while (server_.is_running()) {
       pollfd input{.fd = server_.channel.descriptor(), .events = POLLIN};
       if (poll(&input, 1, kHandoverTimeoutMilliseconds) == 0) kill(server_.id, SIGKILL);
@@ -222,7 +223,7 @@ class MountSupervisor {
 
   void ReceiveServerMessage() {
     std::vector<FileDescriptor> files;
-    const std::optional<ControlMessage> message = server_.channel.Receive(&files);
+    const std::optional<ControlMessage> message = ReceiveMessage(server_.channel, &files);
     if (!message) {
       server_.channel = {};
       last_signal_number_ = server_.ReapProcess();

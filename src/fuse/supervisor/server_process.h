@@ -6,7 +6,7 @@
 #include <functional>
 #include <optional>
 
-#include "fuse/supervisor/control_channel.h"
+#include "fuse/supervisor/control_message.h"
 
 namespace rowan {
 

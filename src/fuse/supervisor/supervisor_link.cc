@@ -19,27 +19,29 @@ SupervisorLink::SupervisorLink(ControlChannel channel, MountResources resources,
       is_restart_(is_restart) {}
 
 void SupervisorLink::ReportMount(KernelMount mount) {
-  channel_.Send({kMounted, {.device_number = mount.device_number}}, {mount.device.get()});
+  SendMessage(channel_, {kMounted, {.device_number = mount.device_number}}, {mount.device.get()});
   resources_.mount = std::move(mount);
 }
 
 void SupervisorLink::ReportReady() {
   is_resuming_ = false;
-  channel_.Send({kReady});
+  SendMessage(channel_, {kReady});
 }
 
 void SupervisorLink::ReportUnmount() {
   resources_.mount = {};
-  channel_.Send({kUnmounted});
+  SendMessage(channel_, {kUnmounted});
 }
 
-void SupervisorLink::ReportResult(const Status& status) { channel_.Send({kFinished, {}, status.code, status.message}); }
+void SupervisorLink::ReportResult(const Status& status) {
+  SendMessage(channel_, {kFinished, {}, status.code, status.message});
+}
 
 Task<> SupervisorLink::WaitForHandover(PosixRuntime& runtime) {
   for (pollfd input{.fd = channel_.descriptor(), .events = POLLIN}; poll(&input, 1, 0) <= 0;) {
     co_await runtime.Watch(channel_.descriptor())->WaitUntilReadable();
   }
-  if (channel_.Receive()) co_return;
+  if (ReceiveMessage(channel_)) co_return;
   LogWarning("the supervisor has ended, so the mount will end with this process");
   co_await Future<Empty>().Get();
 }

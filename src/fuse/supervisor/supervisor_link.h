@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/retained_memory.h"
-#include "fuse/supervisor/control_channel.h"
+#include "fuse/supervisor/control_message.h"
 #include "fuse/supervisor/mount_point.h"
 #include "runtime/posix_runtime.h"
 

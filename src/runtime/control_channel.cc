@@ -1,4 +1,4 @@
-#include "fuse/supervisor/control_channel.h"
+#include "runtime/control_channel.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -8,8 +8,6 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
-
-#include "base/codec.h"
 
 namespace rowan {
 namespace {
@@ -64,8 +62,7 @@ ControlChannel ControlChannel::Connect(const std::string& directory) {
   return is_connected && IsPeerSameUser(connection) ? ControlChannel(std::move(connection)) : ControlChannel();
 }
 
-void ControlChannel::Send(const ControlMessage& message, const std::vector<int>& descriptors) const {
-  std::string bytes = EncodeToString(message);
+void ControlChannel::Send(std::string bytes, const std::vector<int>& descriptors) const {
   iovec part{bytes.data(), bytes.size()};
   ControlBuffer control;
   msghdr header{.msg_iov = &part, .msg_iovlen = 1};
@@ -80,7 +77,7 @@ void ControlChannel::Send(const ControlMessage& message, const std::vector<int>&
   TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &header, MSG_NOSIGNAL));
 }
 
-std::optional<ControlMessage> ControlChannel::Receive(std::vector<FileDescriptor>* descriptors) const {
+std::optional<std::string> ControlChannel::Receive(std::vector<FileDescriptor>* descriptors) const {
   std::string bytes(kMaxMessageBytes, '\0');
   iovec part{bytes.data(), bytes.size()};
   ControlBuffer control;
@@ -99,8 +96,7 @@ std::optional<ControlMessage> ControlChannel::Receive(std::vector<FileDescriptor
     std::memcpy(numbers.data(), CMSG_DATA(rights), numbers.size() * sizeof(int));
     for (const int number : numbers) descriptors->emplace_back(number);
   }
-  Result<ControlMessage> message = DecodeAnyFormat<ControlMessage>(std::string_view(bytes).substr(0, size));
-  return message.ok() ? std::optional(*std::move(message)) : std::nullopt;
+  return bytes.substr(0, size);
 }
 
 Result<ControlListener> ControlListener::Create(const std::string& directory) {
