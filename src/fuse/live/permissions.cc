@@ -184,8 +184,9 @@ Task<Status> PermissionChecker::CheckRename(Caller& caller, const RenameEntry& r
 
 Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetCheckedPermissions(caller, directory));
-  if (!TrustsKernel(caller, directory))
+  if (!TrustsKernel(caller, directory)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckPermissionBits(reader_, caller, parent, kChangeEntryBits));
+  }
   if ((parent.mode & S_ISVTX) == 0 || parent.user_id == caller.user_id()) co_return Status{};
   const Result<Attributes> child = co_await reader_.RunQuery(MakePathLookup(directory, std::move(name)));
   if (child.code() == ErrorCode::kNotFound) co_return Status{};
