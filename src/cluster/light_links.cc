@@ -9,6 +9,8 @@ constexpr size_t kMinOverloadedIntervalCount = 2;
 // Of the typical link's work: a link moves below the first share, and returns above the second.
 constexpr double kLightShare = 1.0 / 16;
 constexpr double kHeavyShare = 1.0 / 2;
+// A host with a backlog sends in bursts, and its rate between two of them looks light.
+constexpr size_t kMaxPendingRequestCount = 128;
 // Of the light worker: it takes links below the first utilization, and returns its busiest one above the second.
 constexpr double kOpenUtilization = 0.25;
 constexpr double kMaxUtilization = 0.5;
@@ -46,7 +48,8 @@ std::vector<LinkMove> LightLinkSelector::Update(TimePoint now, const std::vector
   for (size_t index = 0; index < loads.size() && light_load.utilization < kOpenUtilization; ++index) {
     if (!IsOverloaded(loads[index])) continue;
     for (const LinkLoad& link : loads[index].links) {
-      const bool is_light = link.has_host_io && link.work_rate < kLightShare * typical_work_rate_;
+      const bool is_light = link.has_host_io && link.work_rate < kLightShare * typical_work_rate_ &&
+                            link.pending_request_count <= kMaxPendingRequestCount;
       if (is_light && !exclusion_end_times_.contains(link.link_id) && moves.size() < kMaxMovesPerInterval) {
         moves.push_back({link.link_id, index, kLightWorkerIndex});
       }

@@ -37,6 +37,7 @@ struct LinkLoad {
   // Requests per second, with bytes converted to requests.
   double work_rate = 0;
   bool has_host_io = false;
+  size_t pending_request_count = 0;
 };
 
 struct WorkerLoad {

@@ -50,7 +50,7 @@ class WorkerGroup::Member {
       total_work += byte_work + request_work;
       const double movable_work = counts_only_bulk ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
       load.links.push_back({link.link_id, movable_work, (byte_work + request_work) / seconds,
-                            link.host_io_count > initial.host_io_count});
+                            link.host_io_count > initial.host_io_count, link.pending_request_count});
     }
     for (LinkLoad& link : load.links) link.utilization *= load.utilization / total_work;
     co_return load;

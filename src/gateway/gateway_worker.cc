@@ -1,6 +1,7 @@
 #include "gateway/gateway_worker.h"
 
 #include "base/checksum.h"
+#include "cluster/light_links.h"
 #include "cluster/load_meter.h"
 #include "gateway/session_balancer.h"
 #include "gateway/squashed_reads.h"
@@ -48,6 +49,12 @@ size_t GetMapCacheBytes(const GatewayOptions& options, size_t worker_index) {
   return worker_index == 0 ? options.map_cache_bytes : options.map_cache_bytes / 8;
 }
 
+PayloadOptions GetPayloadOptions(const GatewayOptions& options, size_t worker_index) {
+  PayloadOptions payload = options.payload;
+  payload.joins_short_fetches = worker_index != kLightWorkerIndex;
+  return payload;
+}
+
 // The cluster's figure is for its current layout, so less fits into a volume with copies.
 uint64_t GetAvailableBytes(ClusterView& cluster, VolumeId volume_id) {
   const VolumeInfo* volume = cluster.FindCachedVolume(volume_id);
@@ -89,7 +96,7 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
       query_count_(context.runtime.metrics().GetValue("gateway_queries_total")),
       short_write_gate_(context.runtime, shared.options.packing.max_short_write_delay,
                         context.cluster.load_meter().active_request_count()),
-      payload_(context, shared.options.payload, shared.block_cache),
+      payload_(context, GetPayloadOptions(shared.options, index), shared.block_cache),
       answers_(GetMapCacheBytes(shared.options, index) / 4),
       file_reader_(context.runtime, payload_, GetMapCacheBytes(shared.options, index) / 4 * 3, "gateway") {
   if (index == 0) shared.main_worker = receiver_.remote();

@@ -214,7 +214,7 @@ std::vector<RpcServer::LinkInfo> RpcServer::ListLinks() const {
   for (const ServerChannel& channel : state_->channels) {
     if (const Link* link = channel.link()) {
       channels.push_back({link->id(), channel.peer(), channel.total_request_count(), channel.total_byte_count(),
-                          channel.total_host_io_count()});
+                          channel.total_host_io_count(), channel.request_count()});
     }
   }
   return channels;

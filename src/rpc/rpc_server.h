@@ -40,6 +40,8 @@ class RpcServer {
     uint64_t request_count = 0;
     uint64_t byte_count = 0;  // Of requests and responses.
     uint64_t host_io_count = 0;
+    // The requests that are waiting or in progress now.
+    size_t pending_request_count = 0;
   };
 
   explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});

@@ -73,6 +73,7 @@ class ServerChannel final : public internal::ListHook, private Link::Owner {
   uint64_t total_request_count() const { return total_request_count_; }
   uint64_t total_byte_count() const { return total_byte_count_; }
   uint64_t total_host_io_count() const { return total_host_io_count_; }
+  size_t request_count() const { return request_count_; }
   bool IsIdle() const { return request_count_ == 0 && unsent_bytes_ == 0; }
   void RequestReconnect();
 

@@ -78,10 +78,12 @@ class CachedReader::Fetch {
   absl::InlinedVector<std::shared_ptr<BlockCache::Run>, 1> runs_;
 };
 
-CachedReader::CachedReader(Runtime& runtime, std::shared_ptr<SharedBlockCache> cache, BlockSource source)
+CachedReader::CachedReader(Runtime& runtime, std::shared_ptr<SharedBlockCache> cache, BlockSource source,
+                           bool joins_short_fetches)
     : runtime_(runtime),
       cache_(std::move(cache)),
       source_(std::move(source)),
+      joins_short_fetches_(joins_short_fetches),
       hit_count_(runtime.metrics().GetValue("payload_cache_hits_total")),
       miss_count_(runtime.metrics().GetValue("payload_cache_misses_total")) {}
 
@@ -89,9 +91,10 @@ CachedReader::CachedReader(Runtime& runtime, std::shared_ptr<SharedBlockCache> c
 Task<Result<BufferList>> CachedReader::ReadRange(ObjectRange range) {
   if (const Status status = ValidateObjectRange(range); !status.ok()) return ReturnAtOnce(status);
   if (range.length == 0) return ReturnAtOnce(BufferList());
-  BlockCache::Lookup first = cache_->FindOrReserve(
-      range, range.length < BlockCache::kMinStreamedRunBytes ? Admission::kIfRepeated : Admission::kAlways);
+  const bool is_short = range.length < BlockCache::kMinStreamedRunBytes;
+  BlockCache::Lookup first = cache_->FindOrReserve(range, is_short ? Admission::kIfRepeated : Admission::kAlways);
   if (first.state == RunState::kNotAdmitted) return ReadWithoutCaching(range);
+  if (first.state == RunState::kPending && is_short && !joins_short_fetches_) return ReadWithoutCaching(range);
   if (first.state == RunState::kComplete && GetEndOffset(first.run->range) >= GetEndOffset(range)) {
     ++hit_count_;
     return ReturnAtOnce(SliceRun(*first.run, range));

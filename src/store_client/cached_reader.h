@@ -16,7 +16,9 @@ class CachedReader final : public RangeReader {
   // Returns verified blocks with their checksums, as ReplicaReader::ReadBlocks does.
   using BlockSource = std::function<Task<Result<Buffer>>(ObjectId, uint32_t first_block, uint32_t block_count)>;
 
-  CachedReader(Runtime& runtime, std::shared_ptr<SharedBlockCache> cache, BlockSource source);
+  // `joins_short_fetches` is as in PayloadOptions.
+  CachedReader(Runtime& runtime, std::shared_ptr<SharedBlockCache> cache, BlockSource source,
+               bool joins_short_fetches = true);
 
   // The bytes of a short range may be part of a network frame, so a cache must not keep them without a copy.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
@@ -37,6 +39,7 @@ class CachedReader final : public RangeReader {
   Runtime& runtime_;
   const std::shared_ptr<SharedBlockCache> cache_;
   const BlockSource source_;
+  const bool joins_short_fetches_;
   uint64_t& hit_count_;
   uint64_t& miss_count_;
   // A fetch outlives a cancelled read, because others may wait for it.

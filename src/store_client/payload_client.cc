@@ -19,7 +19,7 @@ struct PayloadClient::State {
         writer(context, options, health),
         cached_reader(context.runtime,
                       cache ? std::move(cache) : std::make_shared<SharedBlockCache>(options.cache_bytes),
-                      std::bind_front(&ReplicaReader::ReadBlocks, &reader)) {}
+                      std::bind_front(&ReplicaReader::ReadBlocks, &reader), options.joins_short_fetches) {}
 
   Task<Status> DeleteCopies(NodeId store, std::span<const ObjectId> objects) {
     while (!objects.empty()) {

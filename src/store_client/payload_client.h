@@ -16,6 +16,8 @@ class SharedBlockCache;
 
 struct PayloadOptions {
   size_t cache_bytes = 256 * kMiB;
+  // Whether a short read waits for a fetch of the same blocks, which may be that of another loop with a long queue.
+  bool joins_short_fetches = true;
   // Of a whole put or read, and of the silence of one store during it.
   Duration timeout = 1800ms;
   static constexpr Duration kSilenceTimeout = 1s;
