@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/link.h"
 #include "rpc/schema/direct_path.h"
 #include "rpc/schema/gateway.h"
 
@@ -46,13 +47,18 @@ uint64_t GatewayAdmission::GetRequestClass(VolumeId volume, PayloadPath path) co
   return group_number << kPathBitCount | static_cast<uint8_t>(path);
 }
 
-double GatewayAdmission::GetPressure(uint64_t request_class, Lane lane) {
+ResourceLoad GatewayAdmission::GetLoad(uint64_t request_class, Lane lane) {
   const GroupId group(static_cast<uint32_t>(request_class >> kPathBitCount));
-  if (!context_.cluster.topology().groups.contains(group)) return 0;
-  const double leader_pressure = ConvertToSeconds(context_.cluster.GetGroupClient(group).GetQueueingDelay()) /
-                                 ConvertToSeconds(kToleratedLeaderDelay);
-  if (PayloadPath{static_cast<uint8_t>(request_class)} == PayloadPath::kNone) return leader_pressure;
-  return std::max(leader_pressure, StoreAdmission::GetPressure(request_class, lane));
+  if (!context_.cluster.topology().groups.contains(group)) return {};
+  const bool uses_stores = PayloadPath{static_cast<uint8_t>(request_class)} != PayloadPath::kNone;
+  ResourceLoad load = uses_stores ? StoreAdmission::GetLoad(request_class, lane) : ResourceLoad();
+  const GroupClient& shard = context_.cluster.GetGroupClient(group);
+  load.pressure =
+      std::max(load.pressure, ConvertToSeconds(shard.GetQueueingDelay()) / ConvertToSeconds(kToleratedLeaderDelay));
+  if (lane == Lane::kShort) {
+    load.utilization = std::max({load.utilization, shard.GetLeaderUtilization(), context_.rpc_server.GetUtilization()});
+  }
+  return load;
 }
 
 }  // namespace rowan

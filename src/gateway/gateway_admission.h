@@ -11,7 +11,7 @@ class GatewayAdmission final : public StoreAdmission {
   using StoreAdmission::StoreAdmission;
 
   std::optional<Classification> ClassifyRequest(uint16_t method_id, const Buffer& request) override;
-  double GetPressure(uint64_t request_class, Lane lane) override;
+  ResourceLoad GetLoad(uint64_t request_class, Lane lane) override;
 
  private:
   enum class PayloadPath : uint8_t { kNone, kThroughGateway, kUpload };

@@ -11,6 +11,14 @@ namespace rowan {
 
 enum class Lane : uint8_t;
 
+// Of the most loaded resource that a class of requests needs.
+struct ResourceLoad {
+  // The queueing delay, divided by the tolerated one.
+  double pressure = 0;
+  // From 0 to 1.
+  double utilization = 0;
+};
+
 class AdmissionPolicy {
  public:
   struct Classification {
@@ -25,8 +33,7 @@ class AdmissionPolicy {
   virtual std::optional<Classification> ClassifyRequest(uint16_t /*method_id*/, const Buffer& /*request*/) {
     return std::nullopt;
   }
-  // As in ConcurrencyLimit.
-  virtual double GetPressure(uint64_t request_class, Lane lane) = 0;
+  virtual ResourceLoad GetLoad(uint64_t request_class, Lane lane) = 0;
 };
 
 }  // namespace rowan

@@ -7,9 +7,9 @@
 namespace rowan {
 
 AdmissionQueue::AdmissionQueue(Runtime& runtime, std::string_view lane_name, const ConcurrencyLimit::Bounds& bounds,
-                               size_t max_cost_per_turn, ConcurrencyLimit::PressureFunction get_pressure)
+                               size_t max_cost_per_turn, ConcurrencyLimit::LoadFunction get_load)
     : runtime_(runtime),
-      limit_(bounds, std::move(get_pressure)),
+      limit_(bounds, std::move(get_load)),
       max_cost_per_turn_(max_cost_per_turn),
       burst_cost_(static_cast<int64_t>(bounds.min_limit / 4)),
       limit_gauge_(runtime.metrics().GetValue(fmt::format("rpc_admission_limit_bytes{{lane=\"{}\"}}", lane_name))),

@@ -35,7 +35,7 @@ class AdmissionQueue {
   // `max_cost_per_turn` keeps the turns of the event loop short even if requests complete without waiting. `lane_name`
   // labels the metrics.
   AdmissionQueue(Runtime& runtime, std::string_view lane_name, const ConcurrencyLimit::Bounds& bounds,
-                 size_t max_cost_per_turn, ConcurrencyLimit::PressureFunction get_pressure);
+                 size_t max_cost_per_turn, ConcurrencyLimit::LoadFunction get_load);
   ~AdmissionQueue() { limit_gauge_ -= reported_limit_; }
 
   bool CanStartAtOnce(TimePoint now) { return waiting_flows_.empty() && HasCapacity(now); }

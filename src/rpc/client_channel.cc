@@ -283,6 +283,7 @@ Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
   server_clock_ = {};
   unsampled_server_time_.reset();
   server_queueing_delay_ = {};
+  server_utilization_percent_ = 0;
   last_receive_time_ = runtime_.Now();
   has_unanswered_frames_ = has_unanswered_ping_ = false;
   link->RequestWrite(Lane::kShort);
@@ -367,7 +368,8 @@ Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
   const FrameHeader header = frame.header;
   if (&link == active_link_) {
     unsampled_server_time_ = header.time;
-    server_queueing_delay_ = header.queueing_delay_ms * 1ms;
+    server_queueing_delay_ = header.server_load.queueing_delay_ms * 1ms;
+    server_utilization_percent_ = header.server_load.utilization_percent;
   }
   switch (header.type) {
     case FrameType::kResponse:

@@ -47,6 +47,7 @@ class ClientChannel final : private Link::Owner {
   // Input from the wrong server does not count.
   TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }
   Duration server_queueing_delay() const { return server_queueing_delay_; }
+  double GetServerUtilization() const { return server_utilization_percent_ / 100.0; }
   Duration GetSendDelay() const { return active_link_ != nullptr ? active_link_->GetSendDelay(runtime_.Now()) : 0s; }
   Duration round_trip_time() const { return round_trip_time_; }
   bool has_certificate_error() const { return has_certificate_error_; }
@@ -150,6 +151,7 @@ class ClientChannel final : private Link::Owner {
   // From the latest frame; see FrameHeader.
   std::optional<uint32_t> unsampled_server_time_;
   Duration server_queueing_delay_{};
+  uint16_t server_utilization_percent_ = 0;
 
   TimePoint last_receive_time_;
   // Both describe what was sent since bytes last arrived.

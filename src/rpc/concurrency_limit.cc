@@ -20,6 +20,12 @@ constexpr Duration kMaxLatency = 1s;
 // While too few requests complete for kMaxLatency, the limit grows quickly only up to this multiple of the initial one.
 // Otherwise the whole backlog of an election would reach the new leader at once.
 constexpr size_t kMaxStalledLimitFactor = 4;
+// The limit grows only while every resource has a lower utilization than this.
+constexpr double kMaxUtilization = 0.8;
+constexpr double kMinUtilization = 0.01;  // As a divisor.
+// Batching keeps the utilization high well below the peak throughput. So utilization alone lowers the limit only to
+// what the server has lately completed in this time, and not below the initial limit.
+constexpr Duration kSaturatedBacklog = 10ms;
 // An unused limit returns to the initial one by this fraction per interval.
 constexpr size_t kDecayDivisor = 32;
 
@@ -46,6 +52,14 @@ void ConcurrencyLimit::Release(const Ticket& ticket, TimePoint now) {
 
 TimePoint ConcurrencyLimit::GetIntervalEndTime() const { return interval_.start_time + kInterval; }
 
+size_t ConcurrencyLimit::ComputeUsefulLimit(double utilization) const {
+  // The utilization grows at most in proportion to the limit. Above kMaxUtilization it hides most of the excess.
+  const double headroom = kMaxUtilization / std::max(utilization, kMinUtilization);
+  const double limit = static_cast<double>(limit_) * std::min(headroom, headroom * headroom);
+  const double saturated_limit = peak_throughput_ * ConvertToSeconds(kSaturatedBacklog);
+  return std::max(bounds_.initial_limit, static_cast<size_t>(std::max(limit, saturated_limit)));
+}
+
 void ConcurrencyLimit::FinishInterval(TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now, .peak_cost = cost_in_progress_});
   const double seconds = ConvertToSeconds(now - interval.start_time);
@@ -57,24 +71,26 @@ void ConcurrencyLimit::FinishInterval(TimePoint now) {
     limit_ = limit_ - limit_ / kDecayDivisor + bounds_.initial_limit / kDecayDivisor;
     return;
   }
-  const double pressure = std::max(get_pressure_(), ConvertToSeconds(mean_latency_) / ConvertToSeconds(kMaxLatency));
-  if (pressure <= 1 && !interval.was_exhausted) return;
+  const ResourceLoad load = get_load_();
+  const double pressure = std::max(load.pressure, ConvertToSeconds(mean_latency_) / ConvertToSeconds(kMaxLatency));
+  const bool is_stalled = interval.completed_cost < limit_ / (kMaxLatency / kInterval);
   // The square root damps the oscillation that the lag of one interval would cause.
   const double factor = 1 / std::clamp(std::sqrt(pressure), 1 / kMaxStepFactor, 1 / kMinStepFactor);
   size_t limit = limit_;
-  if (pressure <= 1) {
-    const bool is_stalled = interval.completed_cost < limit / (kMaxLatency / kInterval);
+  if (pressure <= 1 && interval.was_exhausted) {
     if (!is_stalled || limit < kMaxStalledLimitFactor * bounds_.initial_limit) {
       limit = static_cast<size_t>(static_cast<double>(limit) * factor);
     }
     // This evens out the limits of servers that wait for the same bottleneck, and lets light hosts pass a stall.
     limit += bounds_.min_limit / 16;
-  } else {
+  } else if (pressure > 1) {
     // Requests that are stalled, such as by a lease, add nothing to the queue. So the step is a share of the others.
     const double active_cost =
         static_cast<double>(interval.completed_cost) * std::min(ConvertToSeconds(mean_latency_) / seconds, 1.0);
     limit -= std::min(limit, static_cast<size_t>(active_cost * (1 - factor)));
   }
+  // Stalled requests do not cause the utilization.
+  if (!is_stalled) limit = std::min(limit, ComputeUsefulLimit(load.utilization));
   const auto sustained_limit = static_cast<size_t>(peak_throughput_ * ConvertToSeconds(kMinBacklog));
   limit_ = std::clamp(std::max(limit, sustained_limit), bounds_.min_limit, bounds_.max_limit);
 }

@@ -3,19 +3,23 @@
 //
 // The limit follows the *pressure*: the queueing delay that the owners of those resources report, divided by the
 // tolerated one. It shrinks while the pressure is above 1, and grows while that is lower and requests wait. A latency
-// without a queue, such as that of a slow link, therefore raises the limit. It has no I/O and no clock of its own.
+// without a queue, such as that of a slow link, therefore raises the limit.
+//
+// Most requests for a saturated server wait in their senders' batches, where it cannot see them. So the limit also
+// stays near its initial value while a resource's utilization is high. It has no I/O and no clock of its own.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 
 #include "base/units.h"
+#include "rpc/admission_policy.h"
 
 namespace rowan {
 
 class ConcurrencyLimit {
  public:
-  using PressureFunction = std::function<double()>;
+  using LoadFunction = std::function<ResourceLoad()>;
 
   // In the unit of a request's cost.
   struct Bounds {
@@ -29,8 +33,8 @@ class ConcurrencyLimit {
     size_t cost = 0;
   };
 
-  ConcurrencyLimit(const Bounds& bounds, PressureFunction get_pressure)
-      : bounds_(bounds), get_pressure_(std::move(get_pressure)), limit_(bounds.initial_limit) {}
+  ConcurrencyLimit(const Bounds& bounds, LoadFunction get_load)
+      : bounds_(bounds), get_load_(std::move(get_load)), limit_(bounds.initial_limit) {}
 
   bool HasCapacity(TimePoint now);
   Ticket Acquire(size_t cost, TimePoint now);
@@ -51,10 +55,12 @@ class ConcurrencyLimit {
     int64_t completed_count = 0;
   };
 
+  // The limit above which more requests would only wait, if the current one causes `utilization`.
+  size_t ComputeUsefulLimit(double utilization) const;
   void FinishInterval(TimePoint now);
 
   const Bounds bounds_;
-  const PressureFunction get_pressure_;
+  const LoadFunction get_load_;
   size_t limit_;
   size_t cost_in_progress_ = 0;
   Interval interval_;

@@ -20,6 +20,14 @@ enum class FrameType : uint8_t {
   kCancel,     // Withdraws a request, unless the server has started it.
 };
 
+struct ServerLoad {
+  // How long requests currently wait. A server is told the wait for the sender's own resources (rpc/queue_meter.h), and
+  // a host the wait for admission.
+  uint16_t queueing_delay_ms;
+  // QueueMeter::GetUtilization. It is 0 for hosts, and for release 0.2, which reads both fields as one delay.
+  uint16_t utilization_percent;
+};
+
 struct FrameHeader {
   uint32_t body_size = 0;
   FrameType type = FrameType::kRequest;
@@ -34,9 +42,8 @@ struct FrameHeader {
   // A reading of the server's clock (rpc/server_clock.h): the deadline of a request, or when the server sent the frame.
   uint32_t time = 0;
   union {
-    // From the server: how long requests currently wait. A server is told the wait for the sender's own resources
-    // (rpc/queue_meter.h), and a host the wait for admission.
-    uint32_t queueing_delay_ms = 0;
+    // From the server.
+    ServerLoad server_load{};
     // From the client: the caller's `current_task_user_id`.
     uint32_t user_id;
   };

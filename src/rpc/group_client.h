@@ -28,6 +28,9 @@ class GroupClient {
   Duration GetQueueingDelay() const {
     return route_.relay.empty() ? rpc_client_.GetQueueingDelay(GetLoopAddress(route_.leader)) : Duration();
   }
+  double GetLeaderUtilization() const {
+    return route_.relay.empty() ? rpc_client_.GetServerUtilization(GetLoopAddress(route_.leader)) : 0;
+  }
 
   // Follows redirects and retries, also after an unknown outcome, so the request must be safe to repeat. When `timeout`
   // passes it returns kOutcomeUnknown if any attempt may have had an effect, and otherwise kUnavailable.

@@ -38,11 +38,16 @@ Duration QueueMeter::GetQueueingDelay(TimePoint now) {
   return std::min(last_delay_, previous_delay_);
 }
 
+double QueueMeter::GetUtilization(TimePoint now) {
+  AdvanceWindow(now);
+  return (last_utilization_ + previous_utilization_) / 2;
+}
+
 void QueueMeter::AdvanceWindow(TimePoint now) {
   if (now < window_.start_time + kWindowDuration) return;
   // Turns that are longer than a window must not leave windows without a sample.
   if (window_.loop_sample_count == 0 && sampling_.size() > 0) return;
-  const Window window = std::exchange(window_, {.start_time = now});
+  const Window window = std::exchange(window_, {.start_time = now, .initial_busy_time = runtime_.GetBusyTime()});
   Duration delay = window.loop_delay_sum / std::max<int64_t>(window.loop_sample_count, 1);
   // Little's law gives the mean cost in progress, and from its excess the mean wait.
   const double seconds = ConvertToSeconds(now - window.start_time);
@@ -50,6 +55,9 @@ void QueueMeter::AdvanceWindow(TimePoint now) {
     delay += std::chrono::duration_cast<Duration>(excess / window.disk_cost * 1s);
   }
   previous_delay_ = std::exchange(last_delay_, delay);
+  const double busy_seconds = std::max(ConvertToSeconds(window_.initial_busy_time - window.initial_busy_time),
+                                       window.disk_cost_seconds / kParallelDiskCost);
+  previous_utilization_ = std::exchange(last_utilization_, std::min(busy_seconds / seconds, 1.0));
 }
 
 }  // namespace rowan

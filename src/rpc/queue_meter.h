@@ -16,10 +16,13 @@ class QueueMeter {
   void RecordDiskIo(size_t cost, Duration latency, TimePoint now);
   // The lower delay of the last two windows, so that one burst or one pause of the process is no queue.
   Duration GetQueueingDelay(TimePoint now);
+  // The used share of the event loop or of the disk, whichever is higher, as the mean of the last two windows.
+  double GetUtilization(TimePoint now);
 
  private:
   struct Window {
     TimePoint start_time;
+    Duration initial_busy_time{};
     Duration loop_delay_sum{};
     int64_t loop_sample_count = 0;
     double disk_cost = 0;
@@ -33,6 +36,8 @@ class QueueMeter {
   Window window_;
   Duration last_delay_{};
   Duration previous_delay_{};
+  double last_utilization_ = 0;
+  double previous_utilization_ = 0;
   size_t unsampled_request_count_ = 0;
   TimePoint next_sample_time_;
   TaskGroup sampling_;

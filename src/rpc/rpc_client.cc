@@ -124,6 +124,11 @@ Duration RpcClient::GetQueueingDelay(const Address& address) const {
   return channel == state_->channels_by_address.end() ? Duration() : channel->second->server_queueing_delay();
 }
 
+double RpcClient::GetServerUtilization(const Address& address) const {
+  const auto channel = state_->channels_by_address.find(address);
+  return channel == state_->channels_by_address.end() ? 0 : channel->second->GetServerUtilization();
+}
+
 Duration RpcClient::GetSendDelay(const Address& address) const {
   const auto channel = state_->channels_by_address.find(address);
   return channel == state_->channels_by_address.end() ? Duration() : channel->second->GetSendDelay();

@@ -85,8 +85,9 @@ class RpcClient {
   // RecordStall was called; TimePoint() if never. It is a cheap hint of packet loss (rpc/packet_loss.h).
   TimePoint GetLastStallTime(const Address& address) const;
   void RecordStall(const Address& address);
-  // FrameHeader::queueing_delay_ms of the last frame from `address`.
+  // The ServerLoad of the last frame from `address`.
   Duration GetQueueingDelay(const Address& address) const;
+  double GetServerUtilization(const Address& address) const;
   // As in Link.
   Duration GetSendDelay(const Address& address) const;
 

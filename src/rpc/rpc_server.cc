@@ -209,6 +209,10 @@ Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {
   return state_->context.peers->CheckSender(node, peer);
 }
 
+double RpcServer::GetUtilization() const {
+  return state_->context.queue_meter.GetUtilization(state_->context.runtime.Now());
+}
+
 std::vector<RpcServer::LinkInfo> RpcServer::ListLinks() const {
   std::vector<LinkInfo> channels;
   for (const ServerChannel& channel : state_->channels) {

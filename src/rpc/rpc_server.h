@@ -59,6 +59,8 @@ class RpcServer {
   size_t GetWaitingRequestCount() const;
   // How long those requests currently wait, in the slower lane.
   Duration GetQueueingDelay() const;
+  // As in QueueMeter.
+  double GetUtilization() const;
   SendProgressMap ListSendProgress() const;
   // Closes the links of revoked peers and refuses new ones. Also checks the senders that requests name (I16).
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);

@@ -79,11 +79,10 @@ AdmissionPolicy::Classification ServerContext::ClassifyRequest(const RegisteredM
 
 AdmissionQueue& ServerContext::GetAdmissionQueue(AdmissionKey key) {
   const auto get_queue = [&](std::string_view lane_name, ConcurrencyLimit::Bounds bounds, size_t max_cost_per_turn) {
-    const auto get_pressure = [this, key] {
-      return admission_policy ? admission_policy->GetPressure(key.first, key.second) : 0;
+    const auto get_load = [this, key] {
+      return admission_policy ? admission_policy->GetLoad(key.first, key.second) : ResourceLoad();
     };
-    return &admission_queues.try_emplace(key, runtime, lane_name, bounds, max_cost_per_turn, get_pressure)
-                .first->second;
+    return &admission_queues.try_emplace(key, runtime, lane_name, bounds, max_cost_per_turn, get_load).first->second;
   };
   if (key.second == Lane::kBulk) return *get_queue("bulk", {8 * kMiB, 32 * kMiB, 512 * kMiB}, 2 * kMiB);
   const auto get_cost = [&](size_t count) { return std::min(count, options.max_host_request_count) * kRequestCost; };
@@ -352,7 +351,10 @@ FrameHeader ServerChannel::MakeHeader(FrameType type) const {
   const TimePoint now = context_.runtime.Now();
   Duration delay = context_.GetAdmissionWait(Lane::kShort);
   if (peer().role == Role::kServer) delay += context_.queue_meter.GetQueueingDelay(now) + link_->GetSendDelay(now);
-  return {.type = type, .time = ConvertToFrameTime(now), .queueing_delay_ms = static_cast<uint32_t>(delay / 1ms)};
+  const bool reads_utilization = peer().role == Role::kServer && !peer().runs_previous_release;
+  const ServerLoad load{static_cast<uint16_t>(std::min<int64_t>(delay / 1ms, UINT16_MAX)),
+                        static_cast<uint16_t>(reads_utilization ? 100 * context_.queue_meter.GetUtilization(now) : 0)};
+  return {.type = type, .time = ConvertToFrameTime(now), .server_load = load};
 }
 
 void ServerChannel::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {

@@ -14,18 +14,24 @@ constexpr Duration kMaxReportAge = 250ms;
 
 }  // namespace
 
-double StoreAdmission::GetPressure(uint64_t /*request_class*/, Lane lane) {
+ResourceLoad StoreAdmission::GetLoad(uint64_t /*request_class*/, Lane lane) {
   const RpcClient& client = context_.rpc_client;
   const TimePoint oldest_valid_time = context_.runtime.Now() - kMaxReportAge;
   std::vector<Duration> delays;
+  std::vector<double> utilizations;
   for (const auto& [id, node] : context_.cluster.topology().nodes) {
     if (node.kind != NodeKind::kStore || client.GetLastReceiveTime(node.address) < oldest_valid_time) continue;
     delays.push_back(client.GetSendDelay(node.address) + client.GetQueueingDelay(node.address));
+    utilizations.push_back(client.GetServerUtilization(node.address));
   }
-  if (delays.empty()) return 0;
+  if (delays.empty()) return {};
   std::ranges::sort(delays);
-  return ConvertToSeconds(delays[(delays.size() - 1) / 2]) /
-         ConvertToSeconds(lane == Lane::kBulk ? kToleratedBulkDelay : kToleratedShortDelay);
+  std::ranges::sort(utilizations);
+  const size_t median_index = (delays.size() - 1) / 2;
+  const double delay_seconds = ConvertToSeconds(delays[median_index]);
+  // Bulk requests wait in no batch, so the stores see their whole queue.
+  if (lane == Lane::kBulk) return {delay_seconds / ConvertToSeconds(kToleratedBulkDelay)};
+  return {delay_seconds / ConvertToSeconds(kToleratedShortDelay), utilizations[median_index]};
 }
 
 }  // namespace rowan

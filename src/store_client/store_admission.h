@@ -10,8 +10,8 @@ class StoreAdmission : public AdmissionPolicy {
  public:
   explicit StoreAdmission(NodeContext context) : context_(context) {}
 
-  // From the median queueing delay of the stores in use. Hedged reads and quorum writes avoid a single saturated store.
-  double GetPressure(uint64_t request_class, Lane lane) override;
+  // The medians of the stores in use. Hedged reads and quorum writes avoid a single saturated store.
+  ResourceLoad GetLoad(uint64_t request_class, Lane lane) override;
 
  protected:
   const NodeContext context_;

@@ -27,21 +27,24 @@ using IdleTimes = std::array<TimePoint, 2>;
 
 class ModelPolicy final : public AdmissionPolicy {
  public:
-  ModelPolicy(Runtime& runtime, const IdleTimes& idle_times, const Duration& foreign_delay)
-      : runtime_(runtime), idle_times_(idle_times), foreign_delay_(foreign_delay) {}
+  ModelPolicy(Runtime& runtime, const IdleTimes& idle_times, const Duration& foreign_delay, const bool& is_queue_hidden)
+      : runtime_(runtime), idle_times_(idle_times), foreign_delay_(foreign_delay), is_queue_hidden_(is_queue_hidden) {}
 
   std::optional<Classification> ClassifyRequest(uint16_t /*method_id*/, const Buffer& encoded) override {
     const WorkRequest request = *DecodeMessage<WorkRequest>(encoded);
     return Classification{request.resource_index, request.reply_size};
   }
-  double GetPressure(uint64_t request_class, Lane /*lane*/) override {
-    return ConvertToSeconds(std::max(idle_times_[request_class] - runtime_.Now(), foreign_delay_)) / 0.008;
+  ResourceLoad GetLoad(uint64_t request_class, Lane /*lane*/) override {
+    const Duration delay = idle_times_[request_class] - runtime_.Now();
+    if (is_queue_hidden_) return {.utilization = delay > 0s ? 1.0 : 0.0};
+    return {.pressure = ConvertToSeconds(std::max(delay, foreign_delay_)) / 0.008};
   }
 
  private:
   Runtime& runtime_;
   const IdleTimes& idle_times_;
   const Duration& foreign_delay_;
+  const bool& is_queue_hidden_;
 };
 
 class AdmissionTest : public RpcTest {
@@ -61,7 +64,8 @@ class AdmissionTest : public RpcTest {
     StartServer();
     server_->Register<WorkRequest>(this, &AdmissionTest::HandleWork);
     server_->Register<DiskRequest>([this](const PeerIdentity& peer, DiskRequest) { return HandleWork(peer, {}); });
-    server_->SetAdmissionPolicy(std::make_unique<ModelPolicy>(server_host_.runtime(), idle_times_, foreign_delay_));
+    server_->SetAdmissionPolicy(
+        std::make_unique<ModelPolicy>(server_host_.runtime(), idle_times_, foreign_delay_, is_queue_hidden_));
   }
 
   Host& AddHost(int caller_count, WorkRequest request = {}, Duration timeout = 10s) {
@@ -84,6 +88,8 @@ class AdmissionTest : public RpcTest {
   Duration base_latency_ = 2ms;
   // A queue of other servers' requests.
   Duration foreign_delay_{};
+  // The resource reports only its utilization, as if its queue were in the senders' batches.
+  bool is_queue_hidden_ = false;
 
  private:
   Task<Result<Empty>> HandleWork(const PeerIdentity&, WorkRequest request) {
@@ -140,6 +146,19 @@ TEST_F(AdmissionTest, DelayWithoutAQueueRaisesTheLimit) {
   EXPECT_LT(host.max_latency, 420ms);
 }
 
+TEST_F(AdmissionTest, SaturationWithoutAnAnnouncedQueueLowersTheLimit) {
+  is_queue_hidden_ = true;
+  base_latency_ = 400ms;
+  const Host& heavy = AddHost(3000);
+  const Host& light = AddHost(1);
+  simulator_.RunFor(4s);
+  base_latency_ = 2ms;
+  MeasureAfter(2s);
+  EXPECT_GT(heavy.success_count, 9500);
+  // The initial limit of 512 requests takes 51 ms, and all requests would take 300 ms.
+  EXPECT_LT(light.max_latency, 60ms);
+}
+
 TEST_F(AdmissionTest, StalledResourceTakesNoCapacityFromAnother) {
   AddHost(8000, {.stall = 5s, .resource_index = 1});
   const Host& unaffected = AddHost(10);
@@ -166,8 +185,10 @@ TEST_F(AdmissionTest, ServerAnnouncesItsDiskQueueButNotItsDiskLatency) {
     return peer.GetQueueingDelay(kServerAddress) / 1ms;
   };
   EXPECT_NEAR(measure_delay(1000), 90, 10);
+  EXPECT_EQ(peer.GetServerUtilization(kServerAddress), 1);
   base_latency_ = 100ms;
   EXPECT_EQ(measure_delay(50), 0);
+  EXPECT_LT(peer.GetServerUtilization(kServerAddress), 0.8);
 }
 
 TEST_F(AdmissionTest, DelayThatOthersCauseLeavesAFastServerItsShare) {
