@@ -40,7 +40,8 @@ struct TestReader {
   std::shared_ptr<SharedBlockCache> cache;
   std::atomic<int>& fetch_count;
   Duration fetch_delay{};
-  CachedReader reader{runtime, cache, std::bind_front(&TestReader::ReadBlocks, this)};
+  bool joins_short_fetches = true;
+  CachedReader reader{runtime, cache, std::bind_front(&TestReader::ReadBlocks, this), joins_short_fetches};
 };
 
 class SharedCacheTest : public PosixFixture {
@@ -90,6 +91,16 @@ TEST_F(SharedCacheTest, DestroyingTheFetchingReaderFailsTheWaitersOfOtherLoops) 
   local_.reset();
   RunTask(remote_read_.Join());
   EXPECT_EQ(remote_status_.value_or(Status()).code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SharedCacheTest, ReaderThatJoinsNoShortFetchDoesNotWaitForOne) {
+  local_->fetch_delay = 1h;
+  const ObjectRange range{MakeObjectId(1), 0, kObjectSize};
+  TaskGroup slow_read;
+  slow_read.Spawn(DiscardResult(local_->ReadAndCheck(range)));
+  TestReader light{.runtime = *runtime_, .cache = cache_, .fetch_count = fetch_count_, .joins_short_fetches = false};
+  EXPECT_EQ(RunTask(light.ReadAndCheck(range)), Status());
+  EXPECT_EQ(fetch_count_, 2);
 }
 
 }  // namespace
