@@ -33,6 +33,18 @@ constexpr int kRoundTripsPerHandshake = 3;
 constexpr int kRoundTripsPerSilenceTimeout = 8;
 // The same behind a full queue, where several retransmissions in a row may be lost.
 constexpr Duration kCongestedSilenceTimeout = 5s;
+// A sample of a connection's segments suggests packet loss if this share of them is irregular.
+constexpr uint32_t kMinSampledSegmentCount = 200;
+constexpr double kMinIrregularShare = 0.02;
+
+// Evaluates the segments since `sampled_counts`, and advances it, once they are enough for a sample.
+bool SampleForPacketLoss(const Connection& connection, SegmentCounts& sampled_counts) {
+  const SegmentCounts counts = connection.GetSegmentCounts();
+  const uint32_t segment_count = counts.total_count - sampled_counts.total_count;
+  if (segment_count < kMinSampledSegmentCount) return false;
+  return counts.irregular_count - std::exchange(sampled_counts, counts).irregular_count >=
+         kMinIrregularShare * segment_count;
+}
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -409,6 +421,7 @@ void ClientChannel::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
 
 Task<> ClientChannel::MonitorLiveness(Link& link) {
   TimePoint quiet_since = runtime_.Now();
+  SegmentCounts sampled_counts;
   for (bool is_rarely_used = false;;) {
     // A server that has announced a long queue is busy, not dead, and the pings of all its clients would only add load.
     const Duration expected_silence = std::min(2 * server_queueing_delay_, kMaxExpectedSilence);
@@ -426,6 +439,9 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
       if (is_in_use) continue;
     } else if (last_receive_time_ > quiet_since) {
       quiet_since = last_receive_time_;
+      // A busy connection repairs a loss before a ping is late.
+      if (SampleForPacketLoss(link.primary_connection(), sampled_counts))
+        context_.stall_times[address_] = runtime_.Now();
       continue;
     } else if (!IsPingUrgent()) {
       // A link with only one-way messages needs no check until a call starts or the ping is due.

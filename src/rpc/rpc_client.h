@@ -81,8 +81,9 @@ class RpcClient {
   Duration GetRoundTripTime(const Address& address) const;
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
   TimePoint GetLastReceiveTime(const Address& address) const;
-  // When a ping to the server at `address`, on any of its links, was last answered late or not at all, or when
-  // RecordStall was called; TimePoint() if never. It is a cheap hint of packet loss (rpc/packet_loss.h).
+  // When a ping to the server at `address`, on any of its links, was last answered late or not at all, when a busy link
+  // last repaired many segments, or when RecordStall was called; TimePoint() if never. It is a cheap hint of packet
+  // loss (rpc/packet_loss.h).
   TimePoint GetLastStallTime(const Address& address) const;
   void RecordStall(const Address& address);
   // The ServerLoad of the last frame from `address`.

@@ -37,6 +37,13 @@ struct SendProgress {
   Duration min_round_trip_time{};
 };
 
+// Of both directions, since the connection was opened. The counts wrap around.
+struct SegmentCounts {
+  uint32_t total_count = 0;
+  // Those that were retransmitted, or received after a gap.
+  uint32_t irregular_count = 0;
+};
+
 class Network;
 
 // Destroying a Connection closes it. One Read and one Write may be pending at a time.
@@ -51,6 +58,7 @@ class Connection {
   virtual bool HasUnacknowledgedData() const = 0;
   // All zero if the transport does not measure it.
   virtual SendProgress GetSendProgress() { return {}; }
+  virtual SegmentCounts GetSegmentCounts() const { return {}; }
 
   // Optional before Read. It lets the caller choose the destination once there is input, and may complete early.
   virtual Task<> WaitForInput() { co_return; }

@@ -51,6 +51,10 @@ class SimulatedNetwork::Socket {
 
   const PeerIdentity& peer_identity() const { return peer_->host_.identity_; }
   bool HasUnacknowledgedData() const { return !unsent_.empty() || !outgoing_.empty() || !peer_->host_.CanReach(host_); }
+  SegmentCounts GetSegmentCounts() const {
+    return {sent_counts_.total_count + peer_->sent_counts_.total_count,
+            sent_counts_.irregular_count + peer_->sent_counts_.irregular_count};
+  }
 
   Task<Status> SendHandshake() {
     if (IsBroken()) co_return MakeResetError();
@@ -166,8 +170,10 @@ class SimulatedNetwork::Socket {
 
   void Propagate(SegmentKind kind, BufferList data) {
     Duration link_delay = (host_.link_.round_trip_time + peer_->host_.link_.round_trip_time) / 2;
+    ++sent_counts_.total_count;
     if (host_.link_.loss_percent > 0 && scheduler_.GetRandomBelow(100) < host_.link_.loss_percent) {
-      link_delay += kLostSegmentDelay;
+      if (!host_.link_.has_fast_retransmit) link_delay += kLostSegmentDelay;
+      ++sent_counts_.irregular_count;
     }
     outgoing_.push_back({kind, scheduler_.now() + link_delay + host_.DrawLatency(), std::move(data)});
     if (!is_delivery_scheduled_) ScheduleDelivery(outgoing_.front().arrival_time);
@@ -230,6 +236,7 @@ class SimulatedNetwork::Socket {
   std::list<Segment> unsent_;
   std::list<Segment> outgoing_;
   bool is_delivery_scheduled_ = false;
+  SegmentCounts sent_counts_;
   Duration retransmission_delay_ = kInitialRetransmissionDelay;
   WaitQueue writable_;
 
@@ -247,6 +254,7 @@ class SimulatedNetwork::SocketConnection final : public Connection {
   Task<Status> CompleteHandshake() override { return socket_->SendHandshake(); }
   const PeerIdentity& peer() const override { return socket_->peer_identity(); }
   bool HasUnacknowledgedData() const override { return socket_->HasUnacknowledgedData(); }
+  SegmentCounts GetSegmentCounts() const override { return socket_->GetSegmentCounts(); }
   Task<Result<size_t>> Read(std::span<char> destination) override { return socket_->Read(destination); }
   Task<Status> Write(BufferList data) override {
     if (observe_write_) observe_write_(data, is_client_);

@@ -61,6 +61,8 @@ struct HostLink {
   Duration round_trip_time{};
   // Of the segments that the host sends. A lost one arrives after TCP's retransmission timeout, and delays later ones.
   uint32_t loss_percent = 0;
+  // If set, a lost segment arrives without a delay, as on a busy connection.
+  bool has_fast_retransmit = false;
 };
 
 class Simulator {

@@ -139,6 +139,13 @@ class TlsConnection final : public Connection {
     return ioctl(socket_.get(), SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
   }
 
+  SegmentCounts GetSegmentCounts() const override {
+    tcp_info info{};  // Linux before 5.4 leaves tcpi_rcv_ooopack at 0.
+    socklen_t info_size = sizeof(info);
+    if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0) return {};
+    return {info.tcpi_data_segs_in + info.tcpi_data_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack};
+  }
+
   SendProgress GetSendProgress() override {
     // An idle connection costs no system call.
     if (!std::exchange(has_sent_, false) && progress_.acknowledged_bytes == progress_.written_bytes) return progress_;

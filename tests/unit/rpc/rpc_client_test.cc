@@ -224,5 +224,17 @@ TEST_F(RpcTest, RunsARequestAtMostOnceAndNeverAfterUnavailableUnderFaults) {
   }
 }
 
+TEST_F(RpcTest, PacketLossOnABusyLinkIsRecordedWithoutALatePing) {
+  StartServer();
+  const auto call_repeatedly = [&] {
+    for (int count = 0; count < 1000; ++count) ASSERT_TRUE(Call({.delay = 1ms}).ok());
+  };
+  call_repeatedly();
+  EXPECT_EQ(client_.GetLastStallTime(kServerAddress), TimePoint());
+  simulator_.SetHostLink("server", {.loss_percent = 5, .has_fast_retransmit = true});
+  call_repeatedly();
+  EXPECT_NE(client_.GetLastStallTime(kServerAddress), TimePoint());
+}
+
 }  // namespace
 }  // namespace rowan
