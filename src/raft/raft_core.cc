@@ -58,6 +58,11 @@ void RaftCore::Tick(HostCondition host_condition) {
   UpdateRecovery();
   SendRecoveryRequests();
   leaderless_tick_count_ = is_leader() ? 0 : leaderless_tick_count_ + 1;
+  // Without a catalog, `rowan status` cannot show the reason.
+  constexpr Duration kLeaderlessWarningDelay = 5s;
+  if (leaderless_tick_count_ == kLeaderlessWarningDelay / elapsed && !GetBlockedReason().empty()) {
+    LogWarning("group {}: no leader, and this node does not vote: {}", config_.group, GetBlockedReason());
+  }
   is_leader() ? TickLeader() : TickElection();
   CompactLog();
 }

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import run_rowan
+from harness import run_rowan, wait_until
 
 
 def assert_one_line_error(result, *expected_parts):
@@ -113,6 +113,13 @@ def test_cluster_is_down(cluster, command):
 def test_catalog_without_quorum(cluster):
     cluster.kill_nodes("meta-0", "meta-2")
     assert_one_line_error(cluster.run("status", check=False), "no quorum", "meta-0", "meta-2")
+
+
+def test_meta_server_logs_why_it_elects_no_leader(cluster):
+    cluster.kill_nodes(*cluster.list_nodes("meta"))
+    cluster.start_node("meta-0")
+    expected = "no leader, and this node does not vote: restarted and may have lost entries"
+    wait_until(lambda: any(expected in line for line in cluster.read_logs()["meta-0"]))
 
 
 def test_data_directory_of_another_node(cluster):
