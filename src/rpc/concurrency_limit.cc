@@ -18,7 +18,7 @@ constexpr double kThroughputHalfLifeSeconds = 4;
 // Bounds a queue that no server measures. Calls between servers time out at 1.5 times this mean latency.
 constexpr Duration kMaxLatency = 1s;
 // While too few requests complete for kMaxLatency, the limit grows quickly only up to this multiple of the initial one.
-// Otherwise the whole backlog of an election would reach the new leader at once.
+// While none completes, it grows only slowly, or the backlog of an election would reach the new leader at once.
 constexpr size_t kMaxStalledLimitFactor = 4;
 // The limit grows only while every resource has a lower utilization than this.
 constexpr double kMaxUtilization = 0.8;
@@ -78,7 +78,7 @@ void ConcurrencyLimit::FinishInterval(TimePoint now) {
   const double factor = 1 / std::clamp(std::sqrt(pressure), 1 / kMaxStepFactor, 1 / kMinStepFactor);
   size_t limit = limit_;
   if (pressure <= 1 && interval.was_exhausted) {
-    if (!is_stalled || limit < kMaxStalledLimitFactor * bounds_.initial_limit) {
+    if (interval.completed_count > 0 && (!is_stalled || limit < kMaxStalledLimitFactor * bounds_.initial_limit)) {
       limit = static_cast<size_t>(static_cast<double>(limit) * factor);
     }
     // This evens out the limits of servers that wait for the same bottleneck, and lets light hosts pass a stall.

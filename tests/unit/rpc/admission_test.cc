@@ -170,7 +170,7 @@ TEST_F(AdmissionTest, StalledResourceTakesNoCapacityFromAnother) {
 TEST_F(AdmissionTest, BacklogOfAStallWaitsForAdmission) {
   AddHost(8000, {.stall = 5s});
   simulator_.RunFor(1s);
-  EXPECT_GT(server_->GetWaitingRequestCount(), 5000);
+  EXPECT_GT(server_->GetWaitingRequestCount(), 7000);
 }
 
 TEST_F(AdmissionTest, ServerAnnouncesItsDiskQueueButNotItsDiskLatency) {
