@@ -440,8 +440,9 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
     } else if (last_receive_time_ > quiet_since) {
       quiet_since = last_receive_time_;
       // A busy connection repairs a loss before a ping is late.
-      if (SampleForPacketLoss(link.primary_connection(), sampled_counts))
+      if (SampleForPacketLoss(link.primary_connection(), sampled_counts)) {
         context_.stall_times[address_] = runtime_.Now();
+      }
       continue;
     } else if (!IsPingUrgent()) {
       // A link with only one-way messages needs no check until a call starts or the ping is due.
