@@ -5,8 +5,9 @@ The load is `rowan bench load`, which checks every answer. A row is printed for 
 is repeated with the clients' latencies at the end. Exits with 1 if an operation failed or an answer was wrong.
 
 Columns: CPU time and context switches are those of the servers, per operation. `log/B` is the bytes that the stores
-append to their logs per byte written. `disk/B` is all bytes that servers write to block devices per byte written, so 0
-with --in-memory. `space` is the stores' disk usage over the size of the volumes.
+append to their logs per byte written. `disk/B` is the same for all bytes that the kernel charges to the servers,
+and `device/B` for all that the block device gets from any process. Both are 0 with --in-memory. `space` is the stores'
+disk usage over the size of the volumes.
 """
 
 import argparse
@@ -31,6 +32,7 @@ from harness import Cluster
 
 MIB = 2**20
 BLOCK_BYTES = 4096
+SECTOR_BYTES = 512
 ROLES = ("gateway", "store", "meta")
 KEPT_SNAPSHOT_COUNT = 2
 SESSION_OPEN_SECONDS = 3
@@ -99,6 +101,10 @@ def take_sample(cluster: Cluster, nodes: list[Any]) -> Sample:
         for name, value in [*metrics, *read_process_counters(cluster.get_pid(node["name"])).items()]:
             sample[f"{node['role']}.{name}"] += float(value)
     sample["store.disk_bytes"] = cluster.measure_disk_bytes("store")
+    device = cluster.directory.stat().st_dev
+    with suppress(FileNotFoundError):
+        fields = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+        sample["device.written_bytes"] = int(fields[6]) * SECTOR_BYTES
     return sample
 
 
@@ -115,6 +121,7 @@ def format_server_cells(arguments: argparse.Namespace, first: Sample, last: Samp
             "switches": f"{sum(get_rate(f'{role}.switches') for role in ROLES) / operation_rate:.2f}",
             "log/B": f"{get_rate('store.object_log_written_bytes_total') / byte_rate:.1f}",
             "disk/B": f"{sum(get_rate(f'{role}.device_bytes') for role in ROLES) / byte_rate:.1f}",
+            "device/B": f"{get_rate('device.written_bytes') / byte_rate:.1f}",
             "space": f"{last['store.disk_bytes'] / (arguments.size_mib * MIB):.1f}",
             **{key: f"{get_rate(key) if key.endswith('_total') else last[key]:.0f}" for key in arguments.metric}}
 

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kMinWindowBytes = 2 * kMiB;
 constexpr double kLazyWindowBytes = 4 * kMiB;
 constexpr double kEagerWindowBytes = 16 * kMiB;
+constexpr double kEagerPagesPerTurn = 8;
 // The copies in flight take space before they free any.
 constexpr uint64_t kFreeBytesPerWindowByte = 8;
 // A store reports its capacity without the reserve, which is a further 5%.
@@ -85,6 +86,10 @@ size_t CompactionPacer::GetConcurrentStepCount() const {
   if (store_fill_ <= kLazyStoreFill) return 1;
   return std::bit_floor(
       std::clamp<size_t>(free_bytes_ / kFreeBytesPerWindowByte / GetWindowBytes(), 1, kMaxConcurrentStepCount));
+}
+
+size_t CompactionPacer::GetPagesPerTurn() const {
+  return static_cast<size_t>(std::lerp(1.0, kEagerPagesPerTurn, GetUrgency()));
 }
 
 Duration CompactionPacer::GetPause(Duration step_duration) const {

@@ -30,6 +30,8 @@ class CompactionPacer {
   size_t GetWindowBytes() const;
   // A power of two. A step mostly waits for busy stores, so one at a time cannot keep up with a peak load.
   size_t GetConcurrentStepCount() const;
+  // The pages that a scan reads without yielding. A turn of an overloaded loop takes much longer than a page.
+  size_t GetPagesPerTurn() const;
   // The pause after a step that took `step_duration`: as long as the step up to kLazyStoreFill, and none from
   // kEagerStoreFill on.
   Duration GetPause(Duration step_duration) const;

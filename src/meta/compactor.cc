@@ -18,8 +18,8 @@ constexpr Duration kMinPassInterval = 1s;
 // When space is short, dead objects are deleted after this time, although some reads must then restart.
 constexpr Duration kShortGracePeriod = 500ms;
 // Candidates wait at most this long for others to fill the window, because their sources may die meanwhile.
-constexpr Duration kMaxScanDuration = 20ms;
-constexpr size_t kMaxPagesPerStep = 64;
+constexpr Duration kMaxScanDuration = 50ms;
+constexpr size_t kMaxPagesPerStep = 256;
 constexpr size_t kMaxPackedBytes = kMiB;
 
 uint32_t SumLengths(const CompactionCandidate& candidate) {
@@ -142,7 +142,7 @@ Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
       for (CompactionCandidate& candidate : *page) {
         candidate_bytes += SumLengths(candidates.emplace_back(std::move(candidate)));
       }
-      co_await runtime.Yield();
+      if ((page_count + 1) % pacer_.GetPagesPerTurn() == 0) co_await runtime.Yield();
     }
     Candidates step_candidates;
     for (size_t step_bytes = 0; step_bytes < limits.window_bytes && step_candidates.size() < candidates.size();) {

@@ -25,9 +25,7 @@ class ShardStateMachine final : public StateMachine {
       state_->garbage().TouchReclaimableRecords();
     }
     const auto* commit = command.ok() ? std::get_if<CommitCommand>(&command->operation) : nullptr;
-    if (commit == nullptr) return;
-    for (const Mutation& mutation : commit->mutations) state_->queries().TouchRecords(mutation);
-    for (const Relocation& relocation : commit->relocations) state_->queries().TouchRecords(relocation);
+    if (commit != nullptr) state_->queries().TouchRecords(*commit);
   }
 
   void FlushCaches() override { state_->FlushCaches(); }

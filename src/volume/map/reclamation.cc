@@ -179,12 +179,15 @@ size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
   }
   if (volume.map.history().HasSweeps() && work_count < budget) {
     const auto touch_record = [&](std::string_view key, std::string_view value) {
-      if (work_count >= budget) return;
       const ChunkVersion version = ChunkVersion::Decode(volume.store(), key, value);
       volume.map.chunk_history().CountDeletion(version, /*is_dry_run=*/true);
-      work_count += 1 + version.chunk.extents.size();
+      work_count += version.chunk.extents.size();
     };
-    volume.map.history().Sweep(budget - work_count, touch_record, /*is_dry_run=*/true);
+    std::string cursor;
+    for (size_t record_count = kSweepBatchSize; record_count == kSweepBatchSize && work_count < budget;) {
+      record_count = volume.map.history().Sweep(kSweepBatchSize, touch_record, &cursor);
+      work_count += record_count;
+    }
   }
   return work_count;
 }

@@ -122,10 +122,12 @@ void RecordHistory::MergeHistory(const RecordKey& begin, const RecordKey& end, V
 
 size_t RecordHistory::Sweep(size_t max_count,
                             absl::FunctionRef<void(std::string_view, std::string_view)> before_chunk_deletion,
-                            bool is_dry_run) {
+                            std::string* dry_run_cursor) {
   HistorySweep& sweep = state_.sweeps.begin()->second;
+  const bool is_dry_run = dry_run_cursor != nullptr;
+  const std::string& begin_key = is_dry_run && !dry_run_cursor->empty() ? *dry_run_cursor : sweep.begin_key;
   const std::vector<StoredPair> entries = ListStored(
-      store_, sweep.begin_key, MakeVolumeKey(volume_, VolumeTable::kReplacements, sweep.last_end_stamp + 1), max_count);
+      store_, begin_key, MakeVolumeKey(volume_, VolumeTable::kReplacements, sweep.last_end_stamp + 1), max_count);
   for (const auto& [index_key, encoded_stamp] : entries) {
     KeyReader reader = KeyReader::SkipVolumePrefix(index_key);
     const Version end_stamp(reader.ReadInteger());
@@ -144,6 +146,7 @@ size_t RecordHistory::Sweep(size_t max_count,
     DeleteCreationEntry(key, record_stamp);
   }
   if (is_dry_run) {
+    if (!entries.empty()) *dry_run_cursor = entries.back().key + '\0';
     return entries.size();
   }
   if (entries.size() < max_count) {

@@ -97,10 +97,11 @@ class RecordHistory {
   RecordPage List(const RecordKey& begin, const RecordKey& end, Version snapshot, size_t max_count);
 
   bool HasSweeps() const { return !state_.sweeps.empty(); }
-  // Examines up to `max_count` history records, deletes the uncovered ones, and returns the number examined. A dry run
-  // changes nothing. Both call `before_chunk_deletion` with the stored key and value of each uncovered chunk.
+  // Examines up to `max_count` history records, deletes the uncovered ones, and returns the number examined. It calls
+  // `before_chunk_deletion` with the stored key and value of each such chunk. With `dry_run_cursor`, which is empty at
+  // first, it advances only that.
   size_t Sweep(size_t max_count, absl::FunctionRef<void(std::string_view, std::string_view)> before_chunk_deletion,
-               bool is_dry_run = false);
+               std::string* dry_run_cursor = nullptr);
 
  private:
   void DeleteCreationEntry(const RecordKey& key, Version stamp);

@@ -32,6 +32,7 @@ struct LiveShard {
   Result<LiveVolume*> FindVolumeForUpdate(VolumeId id);
   // Returns the next volume in turn that has records to reclaim, or null.
   LiveVolume* FindReclaimableVolume();
+  void PrefetchWrites(std::span<const Mutation> mutations);
 
   VolumeHeader ReadVolumeHeader(VolumeId id);
   LiveVolume& LoadVolume(VolumeId id);

@@ -63,7 +63,7 @@ void PeriodicScanner::ForgetVolume(VolumeId volume) {
 void PeriodicScanner::BeginPass(LiveVolume& volume) {
   const VolumeHeader& header = volume.header;
   VolumeState& state = states_[volume.map.volume()];
-  pass_ = {.is_busy = true};
+  pass_ = {.is_busy = true, .reads_history = ShouldReadHistory(volume, state)};
   if (policy_.is_regular_pass) {
     state.previous_version = std::exchange(state.version, header.version);
     pass_.is_busy = state.version - state.previous_version >= kMinBusyCommitCount;
@@ -87,6 +87,17 @@ void PeriodicScanner::BeginPass(LiveVolume& volume) {
   if (!policy_.is_regular_pass) return;
   if (!pass_.is_busy || !is_lazy) take_regions(state.deferred_regions);
   PlanSweep(volume, state);
+}
+
+// An object that a snapshot holds gains garbage only when a snapshot is deleted, so most additional passes skip
+// history.
+bool PeriodicScanner::ShouldReadHistory(LiveVolume& volume, VolumeState& state) const {
+  const RecordHistory& history = volume.map.history();
+  const std::pair current(history.stamp(), history.GetSnapshotCount());
+  // The first pass spares the newest objects of a new snapshot.
+  const bool has_changed = std::exchange(state.stamp_and_snapshot_count, current) != current;
+  state.history_pass_count = has_changed || history.HasSweeps() ? 2 : std::max(state.history_pass_count - 1, 0);
+  return state.history_pass_count > 0 || policy_.is_regular_pass;
 }
 
 void PeriodicScanner::PlanSweep(LiveVolume& volume, VolumeState& state) {
@@ -159,7 +170,7 @@ void PeriodicScanner::ExamineChunks(LiveVolume& volume, const RecordKey& begin, 
   const auto is_examined = [&](InodeId inode, uint64_t index) {
     return pass_.examined_regions.contains({inode, index - index % kChunksPerRegion});
   };
-  const SlicePage page = ReadSlices(volume, begin, end, is_examined);
+  const SlicePage page = ReadSlices(volume, begin, end, pass_.reads_history, is_examined);
   step.work_count += page.work_count;
   step.next_key = page.next_key;
   if (volume.store().HasMissed()) return;
@@ -202,8 +213,8 @@ void PeriodicScanner::ExamineSlice(LiveVolume& volume, const Slice& slice, Step&
   const auto select_extent = [&](const SliceExtent& entry) {
     if (entry.is_frozen) {
       // Each new snapshot holds the object again, so rotating snapshots would keep its garbage forever.
-      return entry.stamp <= state.last_expired_snapshot && entry.utilization < min_frozen_utilization &&
-             take_budget(entry.extent.source.length);
+      return pass_.reads_history && entry.stamp <= state.last_expired_snapshot &&
+             entry.utilization < min_frozen_utilization && take_budget(entry.extent.source.length);
     }
     const bool is_sparse = entry.utilization < kMinObjectUtilization;
     const bool is_wasteful = slice.GetSpaceRatio(entry, policy_.own_generation) >= max_space_ratio;

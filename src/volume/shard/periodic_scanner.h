@@ -32,6 +32,8 @@ class PeriodicScanner {
     Version newest_snapshot;           // At the same time.
     Version oldest_snapshot;           // At the same time.
     Version last_expired_snapshot;     // The last one that was deleted while it was the oldest of several.
+    std::pair<Version, size_t> stamp_and_snapshot_count;  // When the last pass began.
+    int history_pass_count = 0;                           // The further passes that must read history.
     std::optional<RecordKey> sweep_cursor;
     bool needs_sweep = true;  // Another sweep must follow the current one.
     // The relocated bytes that snapshots still hold, by the newest snapshot at that time.
@@ -42,6 +44,7 @@ class PeriodicScanner {
     bool IsFinished() const { return regions.empty() && sweep_budget == 0; }
 
     bool is_busy = false;
+    bool reads_history = false;
     absl::btree_set<std::pair<InodeId, uint64_t>> regions;           // By the index of the next chunk to examine.
     absl::btree_set<std::pair<InodeId, uint64_t>> examined_regions;  // The sweep skips these.
     SliceSet streamed_slices;
@@ -58,6 +61,7 @@ class PeriodicScanner {
   };
 
   void BeginPass(LiveVolume& volume);
+  bool ShouldReadHistory(LiveVolume& volume, VolumeState& state) const;
   void PlanSweep(LiveVolume& volume, VolumeState& state);
   // Sets `candidates`, and returns the work done. Advances the pass unless a read has missed.
   size_t AdvancePass(LiveVolume& volume, std::vector<CompactionCandidate>& candidates);

@@ -92,11 +92,7 @@ Result<CommitResponse> CommandExecutor::Execute(const CommitCommand& command) {
   const Status attachment_status = shard_.lifecycle.CheckGeneration(command.node, command.generation);
   CommitResponse response;
   response.mutation_results.reserve(command.mutations.size());
-  for (const Mutation& mutation : command.mutations) {
-    const auto* write = std::get_if<WriteData>(&mutation.operation);
-    if (write != nullptr) shard_.prefetcher.Add(mutation.volume, write->inode, write->offset);
-  }
-  shard_.prefetcher.Prefetch(/*includes_objects=*/true);
+  shard_.PrefetchWrites(command.mutations);
   for (const Mutation& mutation : command.mutations) {
     response.mutation_results.push_back(ExecuteMutation(mutation, command, attachment_status));
     shard_.cache.Trim();

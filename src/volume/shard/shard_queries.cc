@@ -73,10 +73,14 @@ void ShardQueries::TouchRecords(const Mutation& mutation) {
   if (IsAudited(mutation.operation)) TouchAncestors(**volume, mutation.operation);
 }
 
-void ShardQueries::TouchRecords(const Relocation& relocation) {
-  shard_.cache.Trim();
-  const Result<LiveVolume*> volume = shard_.FindVolume(relocation.payload.range.object.volume);
-  if (volume.ok()) TouchRelocation(**volume, relocation);
+void ShardQueries::TouchRecords(const CommitCommand& commit) {
+  shard_.PrefetchWrites(commit.mutations);
+  for (const Mutation& mutation : commit.mutations) TouchRecords(mutation);
+  for (const Relocation& relocation : commit.relocations) {
+    shard_.cache.Trim();
+    const Result<LiveVolume*> volume = shard_.FindVolume(relocation.payload.range.object.volume);
+    if (volume.ok()) TouchRelocation(**volume, relocation);
+  }
 }
 
 void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {

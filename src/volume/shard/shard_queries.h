@@ -48,7 +48,7 @@ class ShardQueries {
   void PrefetchAnswers(std::span<const ViewQuery> queries);
   // Reads the records that `mutation` will probably need when it applies (StateMachine::TouchRecords).
   void TouchRecords(const Mutation& mutation);
-  void TouchRecords(const Relocation& relocation);
+  void TouchRecords(const CommitCommand& commit);
   VersionedAnswer AnswerQuery(const ViewQuery& query);
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request);
   Result<AuditPage> ListAuditRecords(const ListAuditRecordsRequest& request);

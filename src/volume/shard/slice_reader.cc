@@ -7,7 +7,7 @@ namespace {
 // of one page must fit into the cache together.
 constexpr size_t kMaxPageRecordCount = 1024;
 // Of each table. It exceeds kChunksPerSlice.
-constexpr size_t kMaxListedChunkCount = 24;
+constexpr size_t kMaxListedChunkCount = 16;
 // A relocation rewrites each version of a chunk, so the objects that snapshots hold stay in a slice with more.
 constexpr size_t kMaxSliceVersionCount = 512;
 
@@ -18,12 +18,27 @@ struct SliceRecords {
   std::vector<ChunkVersion> versions;  // By chunk, and then the oldest first. Incomplete above kMaxSliceVersionCount.
 };
 
-// Lists the first slices of [begin, end) by their first chunk, and lowers `end` to the end of the listed range.
-std::map<RecordKey, SliceRecords> ListSliceRecords(LiveVolume& volume, const RecordKey& begin, RecordKey& end) {
+// As ListSliceRecords, for the live table. Returns nothing unless the cache shows that a slice or more has no hole.
+std::map<RecordKey, SliceRecords> ListCachedSlices(LiveVolume& volume, const RecordKey& begin, RecordKey& end) {
+  RecordKey key = begin;
+  for (; key < end && key.index < begin.index + kMaxListedChunkCount; ++key.index) {
+    const auto* chunk = volume.map.cache().Peek<Chunk>(volume.MakeKey(VolumeTable::kLive, key));
+    if (chunk == nullptr || chunk->extents.empty()) break;
+  }
   std::map<RecordKey, SliceRecords> slices;
+  if (GetSliceKey(key) <= begin) return slices;
+  end = GetSliceKey(key);
+  for (key = begin; key < end; ++key.index) slices[GetSliceKey(key)].live_indexes.push_back(key.index);
+  return slices;
+}
+
+// Lists the first slices of [begin, end) by their first chunk, and lowers `end` to the end of the listed range.
+std::map<RecordKey, SliceRecords> ListSliceRecords(LiveVolume& volume, const RecordKey& begin, RecordKey& end,
+                                                   bool reads_history) {
+  // Each checkpoint rewrites the chunks of a busy file, so a scan of them would wait for the disk.
+  std::map<RecordKey, SliceRecords> slices = ListCachedSlices(volume, begin, end);
   for (const VolumeTable table : {VolumeTable::kLive, VolumeTable::kHistory}) {
-    const Version newest_snapshot = volume.map.history().GetNewestSnapshot();
-    if (table == VolumeTable::kHistory && (!newest_snapshot || volume.IsFrozen(newest_snapshot))) break;
+    if (table == VolumeTable::kLive ? !slices.empty() : !reads_history) continue;
     size_t record_count = 0;
     RecordKey slice_key;
     const auto add_record = [&](std::string_view stored_key, std::string_view value) {
@@ -66,8 +81,8 @@ void SubtractSharedParts(std::vector<ChunkExtent>& parts, const Chunk& chunk) {
 
 class SliceBuilder {
  public:
-  SliceBuilder(LiveVolume& volume, const SliceRecords& records, Slice& slice)
-      : volume_(volume), records_(records), slice_(slice) {}
+  SliceBuilder(LiveVolume& volume, const SliceRecords& records, bool has_all_versions, Slice& slice)
+      : volume_(volume), records_(records), has_all_versions_(has_all_versions), slice_(slice) {}
 
   // Returns the number of extents read.
   size_t AddExtents() {
@@ -76,7 +91,7 @@ class SliceBuilder {
       const Chunk& chunk = volume_.map.Load<Chunk>(slice_.inode, index).value;
       if (!file.is_freed && !file.IsChunkRemoved(index, chunk)) AddLiveChunk(index, chunk);
     }
-    if (!HasAllVersions()) return extent_count_;
+    if (!has_all_versions_) return extent_count_;
     for (auto version = records_.versions.rbegin(); version != records_.versions.rend(); ++version) {
       if (volume_.map.history().HasSnapshotIn(version->stamp, version->end_stamp)) AddVersion(*version);
     }
@@ -84,10 +99,9 @@ class SliceBuilder {
   }
 
  private:
-  bool HasAllVersions() const { return records_.versions.size() <= kMaxSliceVersionCount; }
-
   void AddLiveChunk(uint64_t index, const Chunk& chunk) {
     std::vector<Extent> uncovered_extents;
+    uncovered_extents.reserve(chunk.extents.size());
     for (const ChunkExtent& extent : chunk.extents) {
       const SliceExtent& entry = slice_.extents.emplace_back(DescribeExtent(index, extent, /*is_live=*/true));
       if (!volume_.map.history().IsCovered(entry.stamp)) uncovered_extents.push_back(entry.extent);
@@ -117,7 +131,8 @@ class SliceBuilder {
     const Cached<ObjectRecord>& object = volume_.map.objects().Load(id);
     if (!object.exists()) return entry;  // The read has missed.
     entry.stamp = object.stamp;
-    entry.is_frozen = HasAllVersions() ? volume_.IsFrozen(object.stamp) : volume_.map.history().IsCovered(object.stamp);
+    entry.is_frozen =
+        has_all_versions_ ? volume_.IsFrozen(object.stamp) : volume_.map.history().IsCovered(object.stamp);
     entry.utilization = GetUtilization(object.value);
     if (object->role == ObjectRole::kForwarded) return entry;
     entry.overhead = GetStorageOverhead(std::max(id.placement.data_fragment_count(), 1U));
@@ -127,6 +142,7 @@ class SliceBuilder {
 
   LiveVolume& volume_;
   const SliceRecords& records_;
+  const bool has_all_versions_;
   Slice& slice_;
   std::array<std::vector<const Chunk*>, kChunksPerSlice> later_chunks_;  // The versions added so far, the newest first.
   size_t extent_count_ = 0;
@@ -134,18 +150,22 @@ class SliceBuilder {
 
 }  // namespace
 
-SlicePage ReadSlices(LiveVolume& volume, const RecordKey& begin, const RecordKey& end,
+SlicePage ReadSlices(LiveVolume& volume, const RecordKey& begin, const RecordKey& end, bool reads_history,
                      absl::FunctionRef<bool(InodeId, uint64_t)> should_skip) {
   SlicePage page;
   RecordKey listed_end = end;
-  for (const auto& [key, records] : ListSliceRecords(volume, begin, listed_end)) {
+  const Version newest_snapshot = volume.map.history().GetNewestSnapshot();
+  reads_history &= newest_snapshot && !volume.IsFrozen(newest_snapshot);
+  for (const auto& [key, records] : ListSliceRecords(volume, begin, listed_end, reads_history)) {
     if (page.work_count >= kMaxPageRecordCount) {
       listed_end = key;
       break;
     }
     page.work_count += records.live_indexes.size() + records.versions.size();
     if (should_skip(key.inode, key.index)) continue;
-    page.work_count += SliceBuilder(volume, records, page.slices.emplace_back(key.inode, key.index)).AddExtents();
+    const bool has_all_versions = reads_history && records.versions.size() <= kMaxSliceVersionCount;
+    page.work_count +=
+        SliceBuilder(volume, records, has_all_versions, page.slices.emplace_back(key.inode, key.index)).AddExtents();
   }
   if (listed_end < end) page.next_key = listed_end;
   return page;

@@ -60,8 +60,9 @@ struct SlicePage {
 };
 
 // Reads the first slices of the chunks in [begin, end), with bounded work. It omits a slice if `should_skip` accepts
-// its inode and the index of its first chunk.
-SlicePage ReadSlices(LiveVolume& volume, const RecordKey& begin, const RecordKey& end,
+// its inode and the index of its first chunk. Unless `reads_history`, every object that a snapshot holds counts as
+// frozen.
+SlicePage ReadSlices(LiveVolume& volume, const RecordKey& begin, const RecordKey& end, bool reads_history,
                      absl::FunctionRef<bool(InodeId, uint64_t)> should_skip);
 
 }  // namespace rowan::volume
