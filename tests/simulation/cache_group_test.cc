@@ -117,6 +117,7 @@ class CacheGroupTest : public testing::Test {
     const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, {.capacity_bytes = 0});
     ReleaseContent content(sites, *disk_cache);
     content.SetCacheGroup(group);
+    if (uses_gateways_) content.EnableOverflow(kChannel);
     host->sites = &sites;
     host->content = &content;
     co_await runtime.Sleep(24h);
@@ -181,6 +182,7 @@ class CacheGroupTest : public testing::Test {
     return cluster_.GetMetric(R"(rpc_requests_total{method="ReadSharedPages"})", owner_name);
   }
 
+  bool uses_gateways_ = false;
   std::deque<SharingHost> hosts_;
   SimulatedCluster cluster_;
   std::deque<ScriptedMember> members_;
@@ -216,6 +218,21 @@ TEST_F(CacheGroupTest, ReadersDoNotRepeatAFetchThatQueuesAtTheSite) {
   AddHosts(kCrowdSize);
   for (const char* site : {"site-0", "site-1"}) cluster_.simulator().SetHostLink(site, {.bits_per_second = 16'000'000});
   EXPECT_LT(CountSiteCopies(), 1.1);
+  EXPECT_EQ(cluster_.GetMetric("cache_group_suspensions_total"), 0);
+}
+
+TEST_F(CacheGroupTest, ReadersUseGatewaysWhileASlowSiteFillsTheGroup) {
+  uses_gateways_ = true;
+  AddHosts(SharingPolicy::kCrowdedSiteMemberCountWithGateways);
+  cluster_.simulator().SetHostLink("site-0", {.bits_per_second = 100'000'000});
+  const auto count_gateway_bytes = [&] {
+    const uint64_t initial_bytes = cluster_.GetMetric("client_overflow_bytes_total");
+    EXPECT_LT(Run(ReadOnHosts(hosts_.size() - 16)), kMaxReadTime);
+    cluster_.RunFor(1s);
+    return cluster_.GetMetric("client_overflow_bytes_total") - initial_bytes;
+  };
+  EXPECT_GT(count_gateway_bytes(), kReleaseBytes);
+  for (int pass_count = 0; count_gateway_bytes() > 0; ++pass_count) ASSERT_LT(pass_count, 12);
   EXPECT_EQ(cluster_.GetMetric("cache_group_suspensions_total"), 0);
 }
 

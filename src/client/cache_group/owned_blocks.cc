@@ -19,6 +19,11 @@ constexpr uint64_t kGuessBytesPerFastByte = 2;
 constexpr uint64_t kMaxGuessAllowanceBytes = 1 * kMiB;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kSilenceTimeout = 400ms;
+// For a caller with gateways. It ends the waits that have begun before the site was known to queue.
+constexpr Duration kMaxWaitWithGateways = 40ms;
+constexpr int kAveragedFetchCount = 4;
+// The pause between two fetches for redirected callers, as a multiple of a fetch's time.
+constexpr int kFillPauseFactor = 2;
 // Members meanwhile ask the site themselves, and so fail over if it is down.
 constexpr Duration kFailedSiteDelay = 500ms;
 
@@ -47,11 +52,14 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
   block->caller_bits |= uint64_t{1} << request.caller.member_id % 64;
 
   SharedPages response;
-  const TimePoint deadline = last_read_time_ + ReadSharedPagesRequest::kMaxWait;
+  const TimePoint deadline =
+      last_read_time_ + (request.has_gateways ? kMaxWaitWithGateways : ReadSharedPagesRequest::kMaxWait);
   while ((request.pages & ~block->present_pages) != 0) {
     if (!block->is_fetching) {
       const PageMask pages = response.fetched_bytes == 0 ? ChoosePagesToFetch(request, *block) : 0;
-      if (pages == 0) co_return SharedPages();
+      if (pages == 0) {
+        co_return SharedPages{.has_waited = ShouldRedirect(request), .is_site_busy = ShouldRedirect(request)};
+      }
       response.fetched_bytes = request.block.CountBytes(pages);
       fetching_bytes_ += response.fetched_bytes;
       block->is_fetching = true;
@@ -59,8 +67,8 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
       fetches_.Spawn(FetchPages({channel_, request.snapshot, request.block, pages, needs_proof, key_id_}, block));
     }
     response.has_waited = true;
-    response.is_fetching = !co_await WaitUntil(runtime_, block->fetch_ended, deadline);
-    if (response.is_fetching) co_return response;
+    response.is_site_busy = ShouldRedirect(request) || !co_await WaitUntil(runtime_, block->fetch_ended, deadline);
+    if (response.is_site_busy) co_return response;
   }
   for (PageMask remaining = request.pages; remaining != 0; remaining &= remaining - 1) {
     response.pages.data.Append(block->pages[std::countr_zero(remaining)]);
@@ -69,11 +77,19 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
   co_return response;
 }
 
+bool OwnedBlocks::ShouldRedirect(const ReadSharedPagesRequest& request) const {
+  return request.has_gateways && IsSiteReadSlow(fetch_time_, rpc_client_.GetRoundTripTime(site_));
+}
+
 PageMask OwnedBlocks::ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) {
   const TimePoint now = runtime_.Now();
   if (request.caller.key_id != key_id_ || now < fetch_resume_time_ || fetching_bytes_ >= kMaxFetchingBytes) return 0;
   const PageMask missing_pages = request.block.GetAllPages() & ~block.present_pages;
   const int caller_count = std::popcount(block.caller_bits);
+  if (ShouldRedirect(request) &&
+      (caller_count < kWholeBlockCallerCount || fetching_bytes_ > 0 || now < next_fill_time_)) {
+    return 0;
+  }
   if (!request.is_guess) return caller_count < kWholeBlockCallerCount ? request.pages & missing_pages : missing_pages;
   const uint64_t guessed_bytes = request.block.CountBytes(missing_pages);
   if (caller_count < kPopularCallerCount || guessed_bytes > guess_allowance_bytes_) return 0;
@@ -93,6 +109,8 @@ Task<> OwnedBlocks::FetchPages(ReadProvenPagesRequest request, std::shared_ptr<B
 
   const TimePoint now = runtime_.Now();
   if (IsRetryable(response.code())) fetch_resume_time_ = now + kFailedSiteDelay;
+  fetch_time_ += (now - start_time - fetch_time_) / kAveragedFetchCount;
+  next_fill_time_ = now + kFillPauseFactor * (now - start_time);
   const bool is_fast = response.ok() && !IsSiteReadSlow(now - start_time, rpc_client_.GetRoundTripTime(site_));
   guess_allowance_bytes_ =
       is_fast ? std::min(guess_allowance_bytes_ + kGuessBytesPerFastByte * byte_count, kMaxGuessAllowanceBytes) : 0;

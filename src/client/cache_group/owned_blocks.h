@@ -2,7 +2,9 @@
 // host's other caches. All come from the group's site, which has confirmed that they are of the channel (I20).
 //
 // A page is fetched once for all who ask. Until a second member asks for a block, only the pages that a reader waits
-// for are fetched, so that the site sends no more of an unshared file than it would without the group.
+// for are fetched, so that the site sends no more of an unshared file than it would without the group. While the site
+// queues, callers with gateways do not wait, and the owner fills only shared blocks, at a pace that keeps the queue
+// short.
 #pragma once
 
 #include <array>
@@ -34,6 +36,8 @@ class OwnedBlocks {
     WaitQueue fetch_ended;
   };
 
+  // Whether the caller should ask a gateway for the pages that are absent.
+  bool ShouldRedirect(const ReadSharedPagesRequest& request) const;
   // Zero if the request is declined. A guess is charged to `guess_allowance_bytes_`.
   PageMask ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block);
   Task<> FetchPages(ReadProvenPagesRequest request, std::shared_ptr<Block> block);
@@ -47,6 +51,8 @@ class OwnedBlocks {
   LruCache<SharedBlockId, std::shared_ptr<Block>> blocks_;
   uint64_t fetching_bytes_ = 0;
   TimePoint fetch_resume_time_ = TimePoint::min();  // After the site has failed.
+  Duration fetch_time_{};                           // A moving average.
+  TimePoint next_fill_time_ = TimePoint::min();     // Of a fetch for a redirected caller.
   uint64_t guess_allowance_bytes_ = 0;
   TimePoint last_read_time_;
   uint64_t& fetched_bytes_ = runtime_.metrics().GetValue("cache_group_fetched_bytes_total");

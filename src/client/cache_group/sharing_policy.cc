@@ -1,7 +1,6 @@
 #include "client/cache_group/sharing_policy.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace rowan {
 namespace {
@@ -12,16 +11,13 @@ constexpr int kCongestedReadCount = 4;
 // Sharing ends the congestion that has started it, so only stopping shows whether it is still needed.
 constexpr Duration kCongestionDuration = 1min;
 // From this ratio on, the group relieves the site so much that it is used even if it is slower. While a cold group
-// fills, its ratio falls to 0.75 if all hosts render one shot, and to 0.5 with forty shots.
-constexpr double kMinEfficientHitRatio = 0.7;
+// fills, its ratio falls to 0.85 if all hosts render one shot, and to 0.7 with forty shots.
+constexpr double kMinEfficientHitRatio = 0.4;
 constexpr double kAveragedHitCount = 256;
 constexpr int kAveragedResponseCount = 16;
 // The group and the servers each keep this much of kMaxThreshold, which keeps their averages current.
 constexpr uint64_t kSampledThreshold = 16;
 constexpr uint64_t kSaturationThreshold = 96;
-// A peer's response time omits the delay that serving adds to its own tasks, so it must be below this part of the
-// servers' response time.
-constexpr int kMaxPeerTimePercent = 85;
 // The group has spare capacity once this many reads in a row have taken less than two round trips and this delay.
 constexpr uint64_t kIdleGroupReadCount = 64;
 constexpr Duration kMaxPeerQueueingDelay = 500us;
@@ -44,10 +40,9 @@ bool SharingPolicy::AreServersSaturated(TimePoint now) const {
   return IsActive(now) && threshold_ > kSaturationThreshold;
 }
 
-void SharingPolicy::SetHasGateways(bool has_gateways) {
-  if (std::exchange(has_gateways_, has_gateways) != has_gateways) {
-    threshold_ = has_gateways ? kSampledThreshold : kMaxThreshold;
-  }
+bool SharingPolicy::IsActive(TimePoint now) const {
+  return site_member_count_ >= (has_gateways_ ? kCrowdedSiteMemberCountWithGateways : kCrowdedSiteMemberCount) ||
+         now < congestion_end_time_;
 }
 
 bool SharingPolicy::ShouldGuess() const { return consecutive_fast_read_count_ >= kIdleGroupReadCount; }
@@ -69,10 +64,9 @@ void SharingPolicy::RecordServerRead(Duration response_time, Duration round_trip
 }
 
 void SharingPolicy::UpdateThreshold() {
-  const bool is_group_faster = peer_response_time_ * 100 < server_response_time_ * kMaxPeerTimePercent;
-  if (!has_gateways_ && hit_ratio_ >= kMinEfficientHitRatio) {
+  if (hit_ratio_ >= kMinEfficientHitRatio) {
     threshold_ = std::min(threshold_ + 1, kMaxThreshold);
-  } else if (is_group_faster && threshold_ < kMaxThreshold - kSampledThreshold) {
+  } else if (peer_response_time_ < server_response_time_ && threshold_ < kMaxThreshold - kSampledThreshold) {
     ++threshold_;
   } else if (threshold_ > kSampledThreshold) {
     --threshold_;

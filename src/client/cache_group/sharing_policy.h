@@ -2,8 +2,7 @@
 // one from a server, so it pays only while the servers are short of capacity (journal/cache-groups.md).
 //
 // The shared blocks are those whose placement hash is below a threshold, so hosts with similar thresholds agree on
-// them. The threshold rises while the group answers sooner than the servers. A host without gateways starts at the
-// maximum, and stays there while the group has most of what is asked for, because its site is its only server.
+// them. The threshold rises while the group has most of what is asked for, or answers sooner than the servers.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +18,7 @@ class SharingPolicy {
  public:
   // So many hosts saturate their site when they start together, before any of them could measure it.
   static constexpr uint64_t kCrowdedSiteMemberCount = 32;
+  static constexpr uint64_t kCrowdedSiteMemberCountWithGateways = 96;
 
   // `placement_hash` is the same on all hosts.
   bool ShouldShare(uint64_t placement_hash, TimePoint now) const;
@@ -28,11 +28,12 @@ class SharingPolicy {
   // members' reads.
   bool ShouldGuess() const;
 
-  void SetSiteMemberCount(uint64_t count) { is_site_crowded_ = count >= kCrowdedSiteMemberCount; }
+  void SetSiteMemberCount(uint64_t count) { site_member_count_ = count; }
   // Whether gateways can take the reads that the site has no capacity for.
-  void SetHasGateways(bool has_gateways);
-  // These are only for reads that a reader waits for. A server is the site or a gateway. `is_hit` says that the read
-  // has caused no fetch from the site.
+  void SetHasGateways(bool has_gateways) { has_gateways_ = has_gateways; }
+  bool has_gateways() const { return has_gateways_; }
+  // These are only for reads that a reader waits for. A server is the site or a gateway. `is_hit` says that the owner
+  // has had the bytes without a fetch for this read.
   void RecordServerRead(Duration response_time, Duration round_trip_time, TimePoint now);
   void RecordPeerRead(Duration response_time, Duration round_trip_time, bool is_hit);
 
@@ -40,10 +41,10 @@ class SharingPolicy {
   static constexpr uint64_t kMaxThreshold = 512;
 
   // Whether the site is crowded or has lately been congested. Otherwise the host uses no peer.
-  bool IsActive(TimePoint now) const { return is_site_crowded_ || now < congestion_end_time_; }
+  bool IsActive(TimePoint now) const;
   void UpdateThreshold();
 
-  bool is_site_crowded_ = false;
+  uint64_t site_member_count_ = 0;
   bool has_gateways_ = false;
   int slow_read_count_ = 0;
   TimePoint congestion_end_time_ = TimePoint::min();

@@ -142,8 +142,8 @@ struct SharedPages {
   uint64_t fetched_bytes = 0;
   // The owner has waited for the site, which explains a late response.
   bool has_waited = false;
-  // There is no data because that fetch is still in progress. Asking the site would only lengthen its queue.
-  bool is_fetching = false;
+  // There is no data because of the site's queue, which asking the site would only lengthen.
+  bool is_site_busy = false;
 };
 
 // From a member to the owner of `block`.
@@ -158,6 +158,8 @@ struct ReadSharedPagesRequest {
   SharedBlockId block;
   PageMask pages = 0;
   bool is_guess = false;  // No reader waits for it.
+  // The caller would rather ask a gateway than wait for a site that queues.
+  bool has_gateways = false;
 
   size_t GetMaxReplySize() const { return std::popcount(pages) * kSharedPageBytes; }
 };

@@ -11,10 +11,10 @@ int CountSharedBlocks(const SharingPolicy& policy) {
   return count;
 }
 
-// Each `miss_interval`th read from the group causes a fetch.
-void RecordReads(SharingPolicy& policy, Duration peer_time, Duration site_time, int miss_interval) {
+// Of four reads from the group, `hit_count` cause no fetch.
+void RecordReads(SharingPolicy& policy, Duration peer_time, Duration site_time, int hit_count) {
   for (int index = 0; index < 1000; ++index) {
-    policy.RecordPeerRead(peer_time, 1ms, /*is_hit=*/index % miss_interval != 0);
+    policy.RecordPeerRead(peer_time, 1ms, /*is_hit=*/index % 4 < hit_count);
     policy.RecordServerRead(site_time, 1ms, TimePoint());
   }
 }
@@ -24,32 +24,30 @@ TEST(SharingPolicyTest, GroupWithFewHitsIsUsedOnlyWhileItIsFasterThanTheSite) {
   EXPECT_EQ(CountSharedBlocks(policy), 0);
   policy.SetSiteMemberCount(160);
   EXPECT_EQ(CountSharedBlocks(policy), 512);
-  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/3);
+  RecordReads(policy, 3ms, 2ms, /*hit_count=*/1);
   EXPECT_EQ(CountSharedBlocks(policy), 16);
-  RecordReads(policy, 3ms, 4ms, /*miss_interval=*/3);
+  RecordReads(policy, 3ms, 4ms, /*hit_count=*/1);
   EXPECT_THAT(CountSharedBlocks(policy), testing::AnyOf(495, 496));
 }
 
 TEST(SharingPolicyTest, GroupWithManyHitsIsUsedEvenIfItIsSlower) {
   SharingPolicy policy;
   policy.SetSiteMemberCount(160);
-  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/1);
+  RecordReads(policy, 3ms, 2ms, /*hit_count=*/0);
   EXPECT_EQ(CountSharedBlocks(policy), 16);
-  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/4);
+  RecordReads(policy, 3ms, 2ms, /*hit_count=*/2);
   EXPECT_EQ(CountSharedBlocks(policy), 512);
 }
 
-TEST(SharingPolicyTest, HostWithGatewaysUsesTheGroupOnlyWhileItIsClearlyFaster) {
+TEST(SharingPolicyTest, GatewaysRaiseTheMemberCountOfACrowdedSite) {
   SharingPolicy policy;
-  policy.SetSiteMemberCount(160);
-  policy.SetHasGateways(true);
-  EXPECT_EQ(CountSharedBlocks(policy), 16);
-  RecordReads(policy, 3ms, 6ms, /*miss_interval=*/100);
-  EXPECT_THAT(CountSharedBlocks(policy), testing::AnyOf(495, 496));
+  policy.SetSiteMemberCount(SharingPolicy::kCrowdedSiteMemberCount);
   EXPECT_TRUE(policy.AreServersSaturated(TimePoint()));
-  RecordReads(policy, 3ms, 3200us, /*miss_interval=*/100);
-  EXPECT_EQ(CountSharedBlocks(policy), 16);
+  policy.SetHasGateways(true);
+  EXPECT_EQ(CountSharedBlocks(policy), 0);
   EXPECT_FALSE(policy.AreServersSaturated(TimePoint()));
+  policy.SetSiteMemberCount(160);
+  EXPECT_EQ(CountSharedBlocks(policy), 512);
 }
 
 TEST(SharingPolicyTest, HostsGuessOnlyWhileTheGroupAnswersAtOnce) {
