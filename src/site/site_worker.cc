@@ -7,6 +7,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMapCacheBytes = 16 * kMiB;
+// About 16 MiB.
+constexpr size_t kMaxCachedEntryCount = 80'000;
 
 }  // namespace
 
@@ -14,6 +16,7 @@ SiteWorker::SiteWorker(NodeContext context, const Shared& shared)
     : context_(context),
       shared_(shared),
       query_count_(context.runtime.metrics().GetValue("site_queries_total")),
+      listings_(kMaxCachedEntryCount),
       queries_(context.runtime, {}, std::bind_front(&SiteWorker::SendQueries, this)),
       store_health_(context, shared.options.payload),
       stores_(context, shared.options.payload, store_health_),
@@ -49,7 +52,27 @@ Task<Result<T>> SiteWorker::RunIfPermitted(const PeerIdentity& peer, View view, 
 Task<Result<VersionedAnswer>> SiteWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {
   ++query_count_;
   const View view = request.query.view;
-  return RunIfPermitted(peer, view, RunQuery(std::move(request.query)));
+  const bool is_listing = std::holds_alternative<ReadDirectoryQuery>(request.query.query);
+  return RunIfPermitted(peer, view,
+                        is_listing ? ListDirectory(std::move(request.query)) : RunQuery(std::move(request.query)));
+}
+
+Task<Result<VersionedAnswer>> SiteWorker::ListDirectory(ViewQuery query) {
+  const std::string key = EncodeToString(query.view) + EncodeToString(query.query);
+  if (const auto* cached = listings_.Find(key)) co_return co_await cached->Get();
+  const auto listing = listings_.Insert(key, {});
+  listing_loads_.Spawn(LoadListing(key, std::move(query), listing));
+  co_return co_await listing.Get();
+}
+
+Task<> SiteWorker::LoadListing(std::string key, ViewQuery query, Future<Result<VersionedAnswer>> listing) {
+  Result<VersionedAnswer> response = co_await RunQuery(std::move(query));
+  if (response.ok() && response->answer.ok()) {
+    listings_.Insert(key, listing, 1 + std::get<DirectoryPage>(*response->answer).entries.size());
+  } else {
+    listings_.Erase(key);
+  }
+  listing.Set(std::move(response));
 }
 
 Task<Result<ReadResponse>> SiteWorker::HandleRead(const PeerIdentity& peer, ReadRequest request) {

@@ -50,6 +50,8 @@ class SiteWorker final : public Worker, private MapSource {
   Task<Result<std::vector<std::string>>> LoadChannels(View view);
   Status CheckAccess(const PeerIdentity& peer, const std::vector<std::string>& channels) const;
 
+  Task<Result<VersionedAnswer>> ListDirectory(ViewQuery query);
+  Task<> LoadListing(std::string key, ViewQuery query, Future<Result<VersionedAnswer>> listing);
   Task<Result<VersionedAnswer>> RunQuery(ViewQuery query) override;
   Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
   // From the staged copy, or else from the stores (I9).
@@ -64,12 +66,16 @@ class SiteWorker final : public Worker, private MapSource {
   // A cache of the staged views, which is valid while `shared_.view_change_count` equals `view_change_count_`.
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
   uint64_t view_change_count_ = 0;
+  // By encoded view and query. Hosts that start together list the same directories, and only the main loop has the
+  // maps.
+  LruCache<std::string, Future<Result<VersionedAnswer>>> listings_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
   StoreHealth store_health_;
   ReplicaReader stores_;
   CachedReader payload_;
   FileReader file_reader_;
   BlockProver block_prover_{context_.runtime, shared_.proof_signer, *this, file_reader_};
+  TaskGroup listing_loads_;
 };
 
 }  // namespace rowan
