@@ -1,5 +1,7 @@
 #include "client/gateway_overflow.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -13,7 +15,9 @@ namespace {
 
 // A farm has three gateways per site.
 constexpr size_t kMaxGatewayCount = 6;
-constexpr Duration kSearchInterval = 1min;
+// A search on a busy host misses near gateways, so the interval starts short and doubles.
+constexpr Duration kMinSearchInterval = 2s;
+constexpr Duration kMaxSearchInterval = 1min;
 // Each part of a file of this size has one gateway, so that the gateways' caches do not all hold the same bytes.
 constexpr uint64_t kPlacementBytes = 1 * kMiB;
 constexpr Duration kMaxSiteQueueingDelay = 1ms;
@@ -21,6 +25,9 @@ constexpr Duration kMaxSiteQueueingDelay = 1ms;
 constexpr double kShareExponent = 4;
 // Keeps both estimates current.
 constexpr double kMinShare = 1.0 / 16;
+constexpr double kMaxSampleDivisor = 4;
+// The parts of a gateway that needs this many times as long as the site go to the next gateway.
+constexpr double kSlowGatewayRatio = 1.5;
 constexpr double kSaturationShare = 0.2;
 constexpr double kAveragedReadCount = 32;
 constexpr Duration kSaturationDuration = 8s;
@@ -67,8 +74,7 @@ Task<std::optional<BufferList>> GatewayOverflow::TryRead(View view, InodeId inod
 auto GatewayOverflow::ChooseGateway(View view, InodeId inode, uint64_t offset) -> std::shared_ptr<Gateway> {
   const TimePoint now = runtime_.Now();
   const std::array<uint64_t, 3> key{view.volume.value(), inode.value(), offset / kPlacementBytes};
-  std::shared_ptr<Gateway> best;
-  uint64_t best_score = 0;
+  absl::InlinedVector<std::pair<uint64_t, std::shared_ptr<Gateway>>, kMaxGatewayCount> candidates;
   size_t failed_count = 0;
   for (const std::shared_ptr<Gateway>& gateway : gateways_) {
     failed_count += gateway->has_failed ? 1 : 0;
@@ -81,17 +87,23 @@ auto GatewayOverflow::ChooseGateway(View view, InodeId inode, uint64_t offset) -
     }
     const uint64_t score =
         ComputeChecksum({reinterpret_cast<const char*>(key.data()), sizeof(key)}, gateway->hash_seed);
-    if (score >= best_score) std::tie(best, best_score) = std::pair(gateway, score);
+    candidates.emplace_back(score, gateway);
   }
-  if (gateways_.size() - failed_count <= kMaxGatewayCount / 2 && now >= next_search_time_) {
+  if (gateways_.size() - failed_count <= candidate_count_ * 2 / 3 && now >= next_search_time_) {
     tasks_.Spawn(FindGateways());
   }
-  if (!best) return nullptr;
-  const double ratio =
-      ConvertToSeconds(best->estimator.response_time()) / ConvertToSeconds(site_estimator_.response_time());
-  const double share = std::clamp(1 - std::pow(ratio, kShareExponent), kMinShare, 1 - kMinShare);
+  std::ranges::sort(candidates, std::greater());
   constexpr uint64_t kResolution = 1024;
-  return static_cast<double>(runtime_.GetRandomBelow(kResolution)) < share * kResolution ? best : nullptr;
+  const double draw = static_cast<double>(runtime_.GetRandomBelow(kResolution)) / kResolution;
+  for (const auto& [score, gateway] : candidates) {
+    const double ratio =
+        ConvertToSeconds(gateway->estimator.response_time()) / ConvertToSeconds(site_estimator_.response_time());
+    // A much slower gateway gets fewer samples, which would otherwise take most of the host's time.
+    const double min_share = kMinShare / std::clamp(ratio, 1.0, kMaxSampleDivisor);
+    if (draw < std::clamp(1 - std::pow(ratio, kShareExponent), min_share, 1 - kMinShare)) return gateway;
+    if (ratio < kSlowGatewayRatio) break;
+  }
+  return nullptr;
 }
 
 // No read waits for a handshake.
@@ -103,7 +115,8 @@ Task<> GatewayOverflow::Connect(std::shared_ptr<Gateway> gateway) {
 }
 
 Task<> GatewayOverflow::FindGateways() {
-  next_search_time_ = runtime_.Now() + kSearchInterval;
+  search_interval_ = std::clamp(2 * search_interval_, kMinSearchInterval, kMaxSearchInterval);
+  next_search_time_ = runtime_.Now() + search_interval_;
   const Address site = sites_.current_address();
   Result<ServerList> list = co_await FetchServerList(sites_.rpc_client(), site, kProbeTimeout);
   if (!list.ok() || list->feature_version < kFeatureVersion3) co_return;
@@ -113,9 +126,11 @@ Task<> GatewayOverflow::FindGateways() {
     candidates.push_back(std::move(remaining.back()));
     remaining.pop_back();
   }
+  candidate_count_ = candidates.size();
   // A remote site exists to keep its hosts' reads off the link to the gateways.
   candidates.push_back({.address = site});
-  std::vector<Address> addresses = co_await FindNearServers(sites_.rpc_client(), std::move(candidates));
+  std::vector<Address> addresses =
+      co_await FindNearServers(sites_.rpc_client(), std::move(candidates), &shortest_round_trip_);
   std::erase(addresses, site);
   // Load adds to a round trip, so a later search only adds to the gateways that work.
   std::erase_if(gateways_, [](const auto& gateway) { return gateway->has_failed; });

@@ -47,6 +47,9 @@ class GatewayOverflow {
   uint64_t& read_bytes_ = runtime_.metrics().GetValue("client_overflow_bytes_total");
   const ResponseTimeEstimator& site_estimator_;
   std::vector<std::shared_ptr<Gateway>> gateways_;
+  size_t candidate_count_ = 0;  // Of the last search.
+  Duration shortest_round_trip_ = Duration::max();
+  Duration search_interval_{};
   TimePoint next_search_time_;
   // A moving average over the reads.
   double gateway_share_ = 0;

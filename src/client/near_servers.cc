@@ -25,7 +25,8 @@ Task<> FindShortestRoundTrip(RpcClient& rpc_client, Address address, Duration& r
 
 }  // namespace
 
-Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers) {
+Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers,
+                                           Duration* shortest_round_trip) {
   Runtime& runtime = rpc_client.runtime();
   RpcClient probe_client(runtime, rpc_client.options());
   std::vector<Duration> round_trips(servers.size(), Duration::max());
@@ -38,7 +39,9 @@ Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<En
   co_await WaitUntil(runtime, measured, start_time + kProbeTimeout);
   co_await JoinWithTimeout(runtime, probes, std::max(runtime.Now() - start_time, kMinGracePeriod));
 
-  const Duration limit = 2 * std::min(std::ranges::min(round_trips), kProbeTimeout) + kRoundTripTolerance;
+  Duration shortest = std::min(std::ranges::min(round_trips), kProbeTimeout);
+  if (shortest_round_trip != nullptr) shortest = *shortest_round_trip = std::min(shortest, *shortest_round_trip);
+  const Duration limit = 2 * shortest + kRoundTripTolerance;
   std::vector<Address> addresses;
   for (size_t index = 0; index < servers.size(); ++index) {
     if (round_trips[index] <= limit) addresses.push_back(servers[index].address);

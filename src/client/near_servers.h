@@ -10,6 +10,9 @@ namespace rowan {
 
 // Returns the addresses of those `servers` whose round trip is close to the shortest, in their given order; none if no
 // server answers within 1 s. It waits little longer than the nearest server takes, and leaves no connection open.
-Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers);
+// `shortest_round_trip`, unless it is null, carries the minimum from one search to the next, in which all servers may
+// queue.
+Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers,
+                                           Duration* shortest_round_trip = nullptr);
 
 }  // namespace rowan

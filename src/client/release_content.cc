@@ -108,14 +108,17 @@ Task<Result<BufferList>> ReleaseContent::ReadFromBlock(ReleasedFile file, ByteRa
 
 Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, ByteRange range) {
   if (std::optional<BufferList> data = co_await disk_cache_.Read(file.content, range)) co_return *std::move(data);
-  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await ReadFromGroupOrSite(file, range));
-  if (data.size() != range.length) {
+  const bool fills_gaps = gap_filler_ && disk_cache_.AcceptsInsertions();
+  const ByteRange extended = fills_gaps ? gap_filler_->ExtendMiss(file.content, file.size, range) : range;
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await ReadFromGroupOrSite(file, extended));
+  if (data.size() != extended.length) {
     co_return MakeError(ErrorCode::kCorrupt, "a site returned {} of the {} bytes at offset {} of inode {}", data.size(),
-                        range.length, range.offset, file.content.inode);
+                        extended.length, extended.offset, file.content.inode);
   }
   AddCredit(range.length * kMissCreditPercent / 100);
-  disk_cache_.Insert(file.content, range.offset, data);
-  co_return data;
+  prefetched_bytes_ += extended.length - range.length;
+  disk_cache_.Insert(file.content, extended.offset, data);
+  co_return data.Slice(range.offset - extended.offset, range.length);
 }
 
 Task<Result<BufferList>> ReleaseContent::ReadFromGroupOrSite(ReleasedFile file, ByteRange range) {
@@ -282,6 +285,7 @@ Task<> ReleaseContent::FetchBlock(QueuedRange queued, std::shared_ptr<Block> blo
   block->arrival_time = runtime_.Now();
   prefetched_bytes_ += range.length;
   disk_cache_.Insert(file.content, range.offset, block->data);
+  if (gap_filler_) gap_filler_->RecordFetch(file.content, range);
   resident_bytes_ += range.length;
   resident_blocks_.push_back(std::move(block));
   while (resident_bytes_ > kMaxResidentBytes) EvictOldestBlock();

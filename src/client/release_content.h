@@ -11,6 +11,7 @@
 
 #include "base/lru_cache.h"
 #include "client/disk_cache.h"
+#include "client/gap_filler.h"
 #include "client/gateway_overflow.h"
 #include "client/prefetch_sources.h"
 #include "client/view_reader.h"
@@ -31,7 +32,7 @@ struct ReleasedFile {
 };
 
 enum class PrefetchKind : uint8_t {
-  kStream,      // Continues a sequential read. It needs no credit, because the stream's own length bounds it.
+  kStream,      // Continues a sequential or dense read. It needs no credit, because the earlier reads bound it.
   kNeighbor,    // A guess from this host's latest miss.
   kBackground,  // A less urgent guess. It waits for the other kinds, and leaves most of the window to them.
 };
@@ -49,6 +50,7 @@ class ReleaseContent {
   void SetCacheGroup(CacheGroup& group) { cache_group_ = &group; }
   // Lets reads go to gateways while the site queues.
   void EnableOverflow(std::string channel) { overflow_.emplace(sites_, std::move(channel), site_estimator_); }
+  void EnableGapFilling() { gap_filler_.emplace(); }
 
   // `range` lies within the file.
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
@@ -125,6 +127,7 @@ class ReleaseContent {
   ResponseTimeEstimator site_estimator_;
   PrefetchSources sources_{sites_, site_estimator_};
   std::optional<GatewayOverflow> overflow_;
+  std::optional<GapFiller> gap_filler_;
   uint64_t window_bytes_ = 0;  // The cost of the requests in flight.
   WaitQueue queue_or_window_changed_;
   TaskGroup fetches_;

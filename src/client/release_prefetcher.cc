@@ -19,6 +19,9 @@ constexpr uint32_t kMaxGuessDoublings = 4;
 constexpr size_t kMaxSiblingCount = 128;
 // The siblings of a large file are fetched once this many files of their directory have had a miss.
 constexpr uint32_t kMinDirectoryMissCount = 3;
+// A round trip to a saturated server costs about as much as this many bytes. Once the misses of a directory's small
+// files have cost as much as all of them would, the rest does not wait for spare capacity.
+constexpr uint64_t kMissCostBytes = 64 * kKiB;
 constexpr size_t kMaxResolutionCount = 8;
 constexpr Duration kMinAdviceInterval = 25ms;
 constexpr Duration kMaxAdviceInterval = 3s;
@@ -33,7 +36,9 @@ ReleasePrefetcher::ReleasePrefetcher(ServerPool& sites, std::string channel, Rel
       directories_(directories),
       files_(kMaxFileStateCount),
       directory_miss_counts_(kMaxFileStateCount),
-      next_request_{std::move(channel), SessionId(runtime_.GetRandom())} {}
+      next_request_{std::move(channel), SessionId(runtime_.GetRandom())} {
+  content_.EnableGapFilling();
+}
 
 void ReleasePrefetcher::RecordRead(const ReleasedFile& file, InodeId directory, ByteRange range) {
   FileState& state = GetFileState(file, directory);
@@ -95,10 +100,16 @@ void ReleasePrefetcher::PrefetchSiblings(const ReleasedFile& file, InodeId direc
   const uint64_t max_bytes = GetGuessBytes(miss_count - 1);
 
   std::vector<const Attributes*> siblings;
+  uint64_t total_bytes = 0;
   for (const auto& [name, cookie, attributes] : directories_.FindEntries(file.reader->view(), directory)) {
     if (S_ISREG(attributes.mode) && (attributes.size <= kSmallFileBytes) == is_small && attributes.size <= max_bytes) {
       siblings.push_back(&attributes);
+      total_bytes += std::max<uint64_t>(attributes.size, kPageBytes);
     }
+  }
+  PrefetchKind kind = is_small ? PrefetchKind::kNeighbor : PrefetchKind::kBackground;
+  if (is_small && miss_count >= kMinDirectoryMissCount && miss_count * kMissCostBytes >= total_bytes) {
+    kind = PrefetchKind::kStream;
   }
   const auto nearest_end = siblings.begin() + std::min(siblings.size(), kMaxSiblingCount);
   std::ranges::partial_sort(siblings, nearest_end, {}, [&](const Attributes* sibling) {
@@ -109,8 +120,7 @@ void ReleasePrefetcher::PrefetchSiblings(const ReleasedFile& file, InodeId direc
     ReleasedFile sibling(file.reader, *attributes);
     if (content_.Contains(sibling, {0, attributes->size})) continue;
     if ((bytes += attributes->size) > max_bytes) break;
-    content_.Prefetch(std::move(sibling), {0, attributes->size},
-                      is_small ? PrefetchKind::kNeighbor : PrefetchKind::kBackground);
+    content_.Prefetch(std::move(sibling), {0, attributes->size}, kind);
   }
 }
 

@@ -1,6 +1,7 @@
 // Decides what a host fetches ahead from its releases (journal/cold-hosts.md):
 //   - the continuation of a sequential read;
 //   - after a miss, the surrounding part of the file, and its siblings;
+//   - even from saturated servers, the rest of a file's region or a directory's small files that it reads densely;
 //   - what hosts with similar reads have read, as the site advises;
 //   - the new versions of the files that the host has read, from the time at which the site has staged them.
 #pragma once

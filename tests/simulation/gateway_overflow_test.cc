@@ -59,12 +59,13 @@ class GatewayOverflowTest : public testing::Test {
     return {view, *cluster_.Run(reader.ResolvePath(file_name)), last_write_id_};
   }
 
-  // The host has no disk cache, so each of its reads asks a server.
+  // By default the host has no disk cache, so each of its reads asks a server.
   Task<> RunHost(RenderHost* host, std::string site_name, Runtime& runtime) {
     RpcClient rpc_client(runtime);
     ServerPool sites(rpc_client, {NodeKind::kSite, cluster_.ListEndpoints(NodeKind::kSite), site_name});
     EXPECT_THAT(co_await sites.Connect(), IsOk());
-    const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, {.capacity_bytes = 0});
+    const std::unique_ptr<DiskCache> disk_cache =
+        co_await DiskCache::Open(runtime, {.capacity_bytes = disk_cache_bytes_});
     ReleaseContent content(sites, *disk_cache);
     content.EnableOverflow(kChannel);
     *host = {&sites, &content};
@@ -117,6 +118,7 @@ class GatewayOverflowTest : public testing::Test {
   uint64_t last_write_id_ = 0;
   PublishedFile file_;
   uint64_t tile_bytes_ = kTileBytes;
+  uint64_t disk_cache_bytes_ = 0;
 };
 
 TEST_F(GatewayOverflowTest, GatewaysTakeReadsOnlyWhileTheSiteQueues) {
@@ -159,6 +161,27 @@ TEST_F(GatewayOverflowTest, BusierGatewaysGetOnlySamples) {
   SetLinks(NodeKind::kGateway, {.bits_per_second = 5'000'000});
   RunWave(3s);
   EXPECT_LT(RunWave(2s).GetGatewayShare(), 0.1);
+}
+
+TEST_F(GatewayOverflowTest, OtherGatewaysTakeThePartsOfASlowOne) {
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  SetLinks(NodeKind::kGateway, {.bits_per_second = 4 * kServerLink.bits_per_second});
+  cluster_.simulator().SetHostLink("gateway-0", {.bits_per_second = 5'000'000});
+  RunWave(3s);
+  const WaveResult result = RunWave(2s);
+  EXPECT_GT(result.GetGatewayShare(), 0.8);
+}
+
+TEST_F(GatewayOverflowTest, GapsAreFilledWhileTheSiteIsSaturated) {
+  disk_cache_bytes_ = 64 * kMiB;
+  file_.attributes.size = 4 * kMiB;
+  AddHosts(kHostCount);
+  for (RenderHost& host : hosts_) host.content->EnableGapFilling();
+  SetLinks(NodeKind::kSite, kServerLink);
+  SetLinks(NodeKind::kGateway, kServerLink);
+  RunWave(1s);
+  EXPECT_GT(cluster_.GetMetric("client_prefetched_bytes_total"), kHostCount * kMiB / 2);
 }
 
 TEST_F(GatewayOverflowTest, RemoteHostsDoNotUseGateways) {

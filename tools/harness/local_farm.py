@@ -103,7 +103,7 @@ class LocalFarm:
 
     def copy_logs(self, target_directory: Path) -> None:
         target_directory.mkdir(parents=True, exist_ok=True)
-        for pattern in ("run-*.out", "*/*.log", "*/client-*/state/*.log"):
+        for pattern in ("run-*.out", "*/*.log", "*/client-*/state/log"):
             for path in self.directory.glob(pattern):
                 shutil.copy(path, target_directory / "-".join(path.relative_to(self.directory).parts))
 
