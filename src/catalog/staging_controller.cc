@@ -66,7 +66,8 @@ Task<Result<SitePlan>> StagingController::HandleSyncSite(const PeerIdentity&, Sy
   }
   SiteReport report{{request.staged_releases.begin(), request.staged_releases.end()},
                     std::move(request.progress),
-                    request.is_disk_unwritable};
+                    request.is_disk_unwritable,
+                    std::move(request.incomplete_releases)};
   if (report.staged_releases != reports_[request.site].staged_releases || report.is_disk_unwritable) {
     replica_.changed().NotifyAll();
   }
@@ -92,6 +93,7 @@ std::vector<SiteReleaseStatus> StagingController::GetSiteStatuses(const ReleaseK
     if (report == reports_.end()) continue;
     const auto progress = std::ranges::find(report->second.progress, release, &StagingProgress::release);
     if (progress != report->second.progress.end()) status.progress = *progress;
+    status.lacks_payload = std::ranges::count(report->second.incomplete_releases, release) > 0;
   }
   return statuses;
 }

@@ -28,6 +28,7 @@ class StagingController {
     std::set<ReleaseKey> staged_releases;
     std::vector<StagingProgress> progress;
     bool is_disk_unwritable = false;
+    std::vector<ReleaseKey> incomplete_releases;
   };
 
   std::vector<NodeId> ListSites(bool includes_dead) const;

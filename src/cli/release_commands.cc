@@ -29,6 +29,8 @@ std::string DescribeStaging(const std::vector<SiteReleaseStatus>& sites) {
       late_sites.push_back(site.site_name + ": " + DescribeSite(site));
     } else if (site.progress.release.number) {
       late_sites.push_back(site.site_name + " is still copying payload: " + DescribeSite(site));
+    } else if (site.lacks_payload) {
+      late_sites.push_back(site.site_name + " reads payload that did not fit from the stores");
     }
   }
   const std::string count = fmt::format("{} of {} sites", sites.size() - late_sites.size(), sites.size());

@@ -125,6 +125,7 @@ Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites) {
                     {"live", site.is_live},
                     {"staged", site.is_staged},
                     {"copying", site.progress.release.number.value() != 0},
+                    {"lacks_payload", site.lacks_payload},
                     {"staged_bytes", site.progress.staged_bytes},
                     {"total_bytes", site.progress.total_bytes},
                     {"problem", site.progress.problem}});

@@ -14,8 +14,9 @@ constexpr size_t kPageSize = 64;
 
 }  // namespace
 
-EvictionClock::EvictionClock(ObjectLog& log)
+EvictionClock::EvictionClock(ObjectLog& log, EvictionHandler on_eviction)
     : log_(log),
+      on_eviction_(std::move(on_eviction)),
       reference_bits_(std::clamp(log.GetUsage().capacity_bytes / kCapacityBytesPerBit, kMinBitCount, kMaxBitCount)) {}
 
 size_t EvictionClock::GetBitIndex(const ObjectId& log_object) const {
@@ -35,6 +36,7 @@ Task<Result<uint64_t>> EvictionClock::EvictCopies(uint64_t byte_count) {
       reference_bits_[index] = false;
     } else {
       ROWAN_CO_RETURN_IF_ERROR(log_.Delete(copy.object));
+      on_eviction_(copy.object);
       freed_bytes += copy.size;
     }
   }

@@ -3,6 +3,7 @@
 // object, so their memory is bounded, and a collision costs at most one more fetch.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -12,7 +13,9 @@ namespace rowan {
 
 class EvictionClock {
  public:
-  explicit EvictionClock(ObjectLog& log);
+  using EvictionHandler = std::function<void(const ObjectId& log_object)>;
+
+  explicit EvictionClock(ObjectLog& log, EvictionHandler on_eviction = [](const ObjectId&) {});
 
   // `log_object` is the id under which the log has the copy.
   void RecordRead(const ObjectId& log_object) { reference_bits_[GetBitIndex(log_object)] = true; }
@@ -25,6 +28,7 @@ class EvictionClock {
   size_t GetBitIndex(const ObjectId& log_object) const;
 
   ObjectLog& log_;
+  EvictionHandler on_eviction_;
   std::vector<bool> reference_bits_;
   std::optional<ObjectId> cursor_;
 };

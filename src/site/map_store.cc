@@ -21,9 +21,13 @@ std::string MakeReleaseKey(const ReleaseKey& key) {
 std::string MakeBacklogKey(VolumeId volume) { return fmt::format("B{:016x}", volume); }
 std::string MakeCursorSourceKey(VolumeId volume) { return fmt::format("C{:016x}", volume); }
 std::string MakePendingPrefix(VolumeId volume) { return fmt::format("P{:016x}", volume); }
-std::string MakePendingKey(const ObjectId& object) {
-  return fmt::format("{}{:016x}{:016x}", MakePendingPrefix(object.volume), object.generation, object.sequence);
+std::string MakeAbsentPrefix(VolumeId volume, bool is_superseded) {
+  return fmt::format("A{:016x}{:d}", volume, is_superseded);
 }
+std::string MakeObjectKey(const std::string& prefix, const ObjectId& object) {
+  return fmt::format("{}{:016x}{:016x}", prefix, object.generation, object.sequence);
+}
+std::string MakePendingKey(const ObjectId& object) { return MakeObjectKey(MakePendingPrefix(object.volume), object); }
 
 }  // namespace
 
@@ -170,6 +174,33 @@ void MapStore::SetBacklog(VolumeId volume, bool has_backlog) {
   } else {
     store_.Delete(MakeBacklogKey(volume));
   }
+}
+
+void MapStore::AddAbsentObject(const ObjectId& object, bool is_superseded) {
+  store_.Put(MakeObjectKey(MakeAbsentPrefix(object.volume, is_superseded), object), "");
+}
+
+void MapStore::RemoveAbsentObject(const ObjectId& object) {
+  for (const bool is_superseded : {false, true}) {
+    const std::string key = MakeObjectKey(MakeAbsentPrefix(object.volume, is_superseded), object);
+    // Needless tombstones would slow down the scans of HasAbsentObjects.
+    if (store_.Get(key)) store_.Delete(key);
+  }
+}
+
+bool MapStore::HasAbsentObjects(const View& view) {
+  const auto has_objects = [&](bool is_superseded) {
+    const std::string prefix = MakeAbsentPrefix(view.volume, is_superseded);
+    bool is_found = false;
+    store_.Scan(prefix, prefix + '~', [&](std::string_view, std::string_view) {
+      is_found = true;
+      return false;
+    });
+    return is_found;
+  };
+  const auto is_newer = [&](Version snapshot) { return snapshot > view.snapshot; };
+  return has_objects(false) ||
+         (has_objects(true) && std::ranges::any_of(replica().ListSnapshots(view.volume), is_newer));
 }
 
 CursorSource MapStore::GetCursorSource(VolumeId volume) {

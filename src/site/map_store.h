@@ -81,6 +81,12 @@ class MapStore {
   bool HasBacklog(VolumeId volume);
   void SetBacklog(VolumeId volume, bool has_backlog);
 
+  // An object is absent if it did not fit or was evicted. With `is_superseded`, the newest snapshot does not name it.
+  void AddAbsentObject(const ObjectId& object, bool is_superseded);
+  void RemoveAbsentObject(const ObjectId& object);
+  // It may also be true if only another snapshot of the volume names the absent objects.
+  bool HasAbsentObjects(const View& view);
+
   CursorSource GetCursorSource(VolumeId volume);
   void SetCursorSource(VolumeId volume, CursorSource source);
 

@@ -43,19 +43,19 @@ Task<Result<Buffer>> ConcatenateReads(std::vector<Task<Result<Buffer>>> reads) {
 }  // namespace
 
 SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
-                         ReferenceChecker may_be_referenced)
+                         Callbacks callbacks)
     : runtime_(context.runtime),
       max_repair_wait_(options.payload.max_hedge_delay),
       metrics_(context.runtime.metrics()),
       log_(std::move(log)),
-      may_be_referenced_(std::move(may_be_referenced)),
+      callbacks_(std::move(callbacks)),
       store_health_(context, SiteOptions::kStagingReads),
       stores_(context, SiteOptions::kStagingReads, store_health_),
       recent_misses_(kRecentMissCount),
       replacement_limiter_(context.runtime, options.staging_bytes_per_second) {}
 
 Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options,
-                                                             ReferenceChecker may_be_referenced) {
+                                                             Callbacks callbacks) {
   ObjectLogOptions log_options = options.object_log;
   log_options.capacity_bytes = options.capacity_bytes;
   if (log_options.capacity_bytes == 0) {
@@ -63,8 +63,7 @@ Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context
     log_options.capacity_bytes = space.total_bytes / 100 * kDefaultCapacityPercent;
   }
   ROWAN_CO_ASSIGN_OR_RETURN(auto log, co_await ObjectLog::Open(context.runtime, kDirectory, log_options));
-  co_return std::unique_ptr<SitePayload>(
-      new SitePayload(context, options, std::move(log), std::move(may_be_referenced)));
+  co_return std::unique_ptr<SitePayload>(new SitePayload(context, options, std::move(log), std::move(callbacks)));
 }
 
 ObjectId SitePayload::GetCopiedObject(ObjectId log_object) {
@@ -200,9 +199,10 @@ Task<> SitePayload::RepairCopy(ObjectId object, Future<Result<Buffer>> fetched_b
   const bool is_replacement = blocks.ok() && !HasSpaceFor(reserved_bytes_ + blocks->size());
   if (blocks.ok() && (co_await EvictAndPut(object, *blocks)).ok()) {
     ++metrics_.GetValue("site_repaired_objects_total");
+    callbacks_.record_presence(object, true);
   }
   // The object's last release may have been dropped meanwhile.
-  if (!may_be_referenced_(object)) std::ignore = DeleteCopy(object);
+  if (!callbacks_.may_be_referenced(object)) std::ignore = DeleteCopy(object);
   // The wait counts towards kMaxConcurrentRepairs, which so bounds the traffic of a working set that does not fit.
   if (is_replacement) co_await replacement_limiter_.Acquire(blocks->size());
   repairing_objects_.erase(object);

@@ -21,11 +21,15 @@ namespace rowan {
 
 class SitePayload {
  public:
-  using ReferenceChecker = std::function<bool(const ObjectId&)>;
+  struct Callbacks {
+    // A repair keeps its copy only if this holds afterwards.
+    std::function<bool(const ObjectId&)> may_be_referenced;
+    // A repair has added the copy of the object, or has evicted it.
+    std::function<void(const ObjectId&, bool is_present)> record_presence;
+  };
 
-  // A repair keeps its copy only if `may_be_referenced` holds afterwards.
   static Task<Result<std::unique_ptr<SitePayload>>> Open(NodeContext context, const SiteOptions& options,
-                                                         ReferenceChecker may_be_referenced);
+                                                         Callbacks callbacks);
   // The object of which `log_object`, from a listing of the log, is a copy.
   static ObjectId GetCopiedObject(ObjectId log_object);
 
@@ -47,8 +51,7 @@ class SitePayload {
   Status DeleteCopy(const ObjectId& object);
 
  private:
-  SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
-              ReferenceChecker may_be_referenced);
+  SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log, Callbacks callbacks);
 
   // Empty without a readable sparse copy.
   Task<BlockSet> ReadSparseBitmap(ObjectId object);
@@ -66,10 +69,11 @@ class SitePayload {
   const Duration max_repair_wait_;
   Metrics& metrics_;
   std::unique_ptr<ObjectLog> log_;
-  ReferenceChecker may_be_referenced_;
+  Callbacks callbacks_;
   StoreHealth store_health_;
   ReplicaReader stores_;
-  EvictionClock eviction_clock_{*log_};
+  EvictionClock eviction_clock_{
+      *log_, [this](const ObjectId& log_object) { callbacks_.record_presence(GetCopiedObject(log_object), false); }};
   Semaphore eviction_mutex_{1};
   LruCache<ObjectId, Empty> recent_misses_;
   RateLimiter replacement_limiter_;

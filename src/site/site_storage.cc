@@ -27,7 +27,8 @@ Task<Status> SiteStorage::Start() {
   const auto may_be_referenced = [this](const ObjectId& object) {
     return !staging_ || staging_->maps->replica().IsObjectReferenced(object) || !CheckMaps().ok();
   };
-  ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_, may_be_referenced));
+  const SitePayload::Callbacks callbacks{may_be_referenced, std::bind_front(&SiteStorage::RecordPresence, this)};
+  ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_, callbacks));
   ROWAN_CO_RETURN_IF_ERROR(co_await OpenMaps());
   context_.cluster.SetReportFiller(std::bind_front(&SiteStorage::FillNodeReport, this));
   follower_.Start();
@@ -84,6 +85,7 @@ Status SiteStorage::RefuseUnstagedView(const View& view) {
 Task<> SiteStorage::MonitorMaps() {
   while (true) {
     co_await context_.runtime.Sleep(kMonitorInterval);
+    if (std::exchange(has_presence_changed_, false) && staging_) std::ignore = co_await staging_->maps->Flush();
     const ObjectLog& log = payload_->log();
     Status status = CheckMaps();
     if (status.ok() && (!log.status().ok() || log.index_id() == staging_->maps->payload_index_id())) continue;
@@ -98,9 +100,26 @@ Task<> SiteStorage::MonitorMaps() {
   }
 }
 
+void SiteStorage::RecordPresence(const ObjectId& object, bool is_present) {
+  if (!CheckMaps().ok()) return;
+  MapStore& maps = *staging_->maps;
+  if (is_present) {
+    maps.RemoveAbsentObject(object);
+  } else if (maps.replica().IsObjectReferenced(object)) {
+    maps.AddAbsentObject(object, /*is_superseded=*/false);
+  }
+  has_presence_changed_ = true;
+}
+
 void SiteStorage::FillSyncRequest(SyncSiteRequest& request) {
   if (!CheckMaps().ok()) return;
-  for (const auto& [key, release] : staging_->maps->staged_releases()) request.staged_releases.push_back(key);
+  for (const auto& [key, release] : staging_->maps->staged_releases()) {
+    request.staged_releases.push_back(key);
+    const auto is_incomplete = [&](const ReleasedVolume& volume) {
+      return staging_->maps->HasAbsentObjects(volume.view);
+    };
+    if (std::ranges::any_of(release.volumes, is_incomplete)) request.incomplete_releases.push_back(key);
+  }
   request.progress = staging_->stager.GetProgress();
 }
 

@@ -42,6 +42,7 @@ class SiteStorage {
   Status CheckMaps() const;
   Status RefuseUnstagedView(const View& view);
   Task<> MonitorMaps();
+  void RecordPresence(const ObjectId& object, bool is_present);
   void FillSyncRequest(SyncSiteRequest& request);
   void FillNodeReport(NodeReport& report);
 
@@ -49,6 +50,7 @@ class SiteStorage {
   const SiteOptions& options_;
   uint64_t& refusal_count_ = context_.runtime.metrics().GetValue("site_unstaged_refusals_total");
   std::atomic<uint64_t> view_change_count_ = 0;
+  bool has_presence_changed_ = false;  // Since MonitorMaps last flushed the maps.
   WaitQueue plan_changed_;
   WaitQueue transfer_advanced_;
   std::unique_ptr<SitePayload> payload_;

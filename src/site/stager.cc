@@ -238,6 +238,7 @@ Task<Status> Stager::ReclaimSpace() {
     for (const ObjectId& object : objects) {
       ROWAN_CO_RETURN_IF_ERROR(context_.payload.DeleteCopy(object));
       if (maps_.IsObjectPending(object)) maps_.RemovePendingObject(object);
+      maps_.RemoveAbsentObject(object);
     }
     replica.ForgetObjects(objects);
   }

@@ -289,6 +289,8 @@ Task<Status> VolumeTransfer::EvictObjects(uint64_t payload_bytes) {
         if (payload.HasSpaceFor(byte_count)) break;
         const uint64_t used_bytes = payload.log().GetUsage().live_bytes;
         ROWAN_CO_RETURN_IF_ERROR(payload.DeleteCopy(object));
+        context_.maps.RemoveAbsentObject(object);
+        context_.maps.AddAbsentObject(object, /*is_superseded=*/true);
         metrics_.GetValue("site_evicted_bytes_total") += used_bytes - payload.log().GetUsage().live_bytes;
       }
       ROWAN_CO_RETURN_IF_ERROR(co_await context_.maps.YieldAndCheckpoint());
@@ -316,8 +318,10 @@ Task<Status> VolumeTransfer::PullObject(PendingObject pending) {
   if (payload.HasSpaceFor(blocks.GetByteCount())) {
     ROWAN_CO_ASSIGN_OR_RETURN(Buffer data, co_await FetchBlocks(pending.object, blocks));
     const Status status = co_await payload.PutCopy(pending.object, blocks, std::move(data));
+    if (status.ok()) context_.maps.RemoveAbsentObject(pending.object);
     if (status.code != ErrorCode::kNoSpace) co_return status;
   }
+  context_.maps.AddAbsentObject(pending.object, /*is_superseded=*/false);
   metrics_.GetValue("site_unstaged_bytes_total") += blocks.GetByteCount();
   co_return {};
 }

@@ -347,6 +347,23 @@ def test_site_that_is_smaller_than_a_release_serves_all_of_it(create_cluster, fu
     for number, content in enumerate(contents, start=1):
         is_equal = (root / f"releases/{number}/assets/large").read_bytes() == content
         assert is_equal, number
+    wait_until(lambda: "site-2 reads payload that did not fit" in cluster.run("release", "status", "assets").stdout)
+
+
+def test_publish_ends_at_the_staging_timeout_and_sites_copy_the_rest_later(create_cluster, fuse):
+    cluster = create_cluster(*THROTTLE, "--set", "site.staging_timeout=1s")
+    show = Show(cluster, file_count=20)
+    show.publish()
+
+    def count_copying_sites():
+        return cluster.run("release", "status", "show").stdout.count("is still copying payload")
+
+    wait_until(count_copying_sites, "a site reports its backlog")
+    assert show.read_current_release(show.mount("--site", "site-0", "--no-failover")) == 1
+    wait_until(lambda: count_copying_sites() == 0, "all sites have copied their backlogs")
+    client = show.mount("--site", "site-2", "--no-failover", "--no-gateway-reads")
+    cluster.kill_nodes(*cluster.list_nodes("store"))
+    assert show.read_current_release(client) == 1
 
 
 def test_rollback_and_hold_keep_numbers_increasing(cluster, fuse):

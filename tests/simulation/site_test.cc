@@ -111,6 +111,16 @@ class SiteTest : public testing::Test {
     }
     return 0;
   }
+  // For each release, oldest first: how many sites report that they lack some of its payload.
+  std::vector<size_t> CountIncompleteSites() {
+    cluster().RunFor(3s);
+    const auto channels = Run(cluster().CallCatalog(ListChannelsRequest{.includes_sites = true}));
+    std::vector<size_t> counts;
+    for (const ReleaseOverview& release : channels->front().releases) {
+      counts.push_back(std::ranges::count(release.sites, true, &SiteReleaseStatus::lacks_payload));
+    }
+    return counts;
+  }
   void RetainOneRelease() {
     ASSERT_THAT(Run(cluster().CallCatalog(SetRetentionRequest{.channel = kChannel, .retention_count = 1})), IsOk());
   }
@@ -424,6 +434,25 @@ TEST_F(SiteTest, SiteThatIsSmallerThanTheReleaseReadsThrough) {
   EXPECT_LE(GetUsedBytes("site-2"), 32 * kMiB);
 }
 
+TEST_F(SiteTest, ReportsPayloadThatDidNotFitUntilNoReleaseNamesIt) {
+  StartCluster(1, [](SiteOptions& options) { options.capacity_bytes = 32 * kMiB; });
+  WriteFiles(600);
+  Publish();
+  EXPECT_THAT(CountIncompleteSites(), testing::ElementsAre(1));
+  cluster().GetHost("site-0").CutPower();
+  cluster().StartNode("site-0");
+  EXPECT_THAT(CountIncompleteSites(), testing::ElementsAre(1));
+
+  for (const auto& [name, write_id] : content_) {
+    ASSERT_THAT(Run(writer().volume().Mutate(RemoveEntry{kRootInode, name})), IsOk());
+  }
+  cluster().RunFor(60s);  // A snapshot also has the unlinked files that await reclamation.
+  RetainOneRelease();
+  Publish();
+  cluster().RunFor(90s);
+  EXPECT_THAT(CountIncompleteSites(), testing::ElementsAre(0));
+}
+
 TEST_F(SiteTest, FullSiteReplacesUnreadPayloadWithWhatHostsRead) {
   StartCluster(1, [](SiteOptions& options) { options.capacity_bytes = 32 * kMiB; });
   WriteFiles(600);
@@ -468,6 +497,9 @@ TEST_F(SiteTest, FullSiteEvictsOnlySupersededPayloadForTheNewestRelease) {
     reader.used_releases.insert(first_number);
   }
   EXPECT_GT(cluster().GetMetric("site_evicted_bytes_total", "site-2"), 0);
+  const std::vector<size_t> incomplete_counts = CountIncompleteSites();
+  EXPECT_EQ(incomplete_counts.front(), 3);
+  EXPECT_EQ(incomplete_counts.back(), 0);
 }
 
 TEST_F(SiteTest, DropsARetiredReleaseAndItsPayloadOnlyAfterItsLastUse) {

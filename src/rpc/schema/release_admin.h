@@ -53,6 +53,9 @@ struct SiteReleaseStatus {
   bool is_live = false;
   bool is_staged = false;
   StagingProgress progress;  // Empty unless the site is staging this release.
+
+  static constexpr size_t kBaseFieldCount = 4;
+  bool lacks_payload = false;  // See SyncSiteRequest::incomplete_releases.
 };
 
 struct PublishStatus {

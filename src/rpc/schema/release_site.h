@@ -55,6 +55,8 @@ struct SyncSiteRequest {
 
   static constexpr size_t kBaseFieldCount = 5;
   bool is_disk_unwritable = false;  // Activation then does not wait for this site.
+  // Those of `staged_releases` with payload that did not fit or was evicted. It is only displayed.
+  std::vector<ReleaseKey> incomplete_releases;
 
   NodeId GetSender() const { return site; }
 };
