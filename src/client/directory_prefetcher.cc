@@ -64,8 +64,10 @@ void DirectoryPrefetcher::UpdateCost(const SharedListing& listing) {
 
 bool DirectoryPrefetcher::IsAbsent(const Attributes& directory, const std::string& name) {
   const SharedListing listing = FindListing(directory.inode, directory.content_version);
-  if (!listing || !listing->is_complete || listing->names.contains(name)) return false;
-  // A listing omits "." and "..", and an invalid name has another error.
+  return listing && listing->is_complete && !listing->names.contains(name) && IsListableName(name);
+}
+
+bool IsListableName(const std::string& name) {
   return !name.empty() && name.size() <= kMaxNameBytes && name != "." && name != ".." &&
          name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
 }

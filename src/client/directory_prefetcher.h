@@ -25,6 +25,9 @@ namespace rowan {
 
 class ViewReader;
 
+// Whether a listing without `name` proves its absence. It omits "." and "..", and an invalid name has another error.
+bool IsListableName(const std::string& name);
+
 class DirectoryPrefetcher {
  public:
   // Of a file whose data is prefetched.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "client/directory_prefetcher.h"
+#include "client/name_lease_policy.h"
 #include "client/read_cache.h"
 #include "lease/answer_cache.h"
 #include "lease/lease_keys.h"
@@ -39,6 +40,17 @@ struct ViewReader::LeasedState {
     return attributes != nullptr ? std::optional(std::pair(*attributes, entry->ticket)) : std::nullopt;
   }
 
+  bool IsAbsentUnderNameLease(LeaseClaim claim, VolumeId volume, const LookupQuery& lookup) {
+    const AnswerCache::Entry* entry = FindAnswer(claim, volume, MakeNamesQuery(lookup.directory));
+    const auto* page = entry != nullptr && entry->answer.ok() ? std::get_if<DirectoryPage>(&*entry->answer) : nullptr;
+    if (page == nullptr || !IsListableName(lookup.name) ||
+        std::ranges::count(page->entries, lookup.name, &DirectoryEntry::name) > 0) {
+      return false;
+    }
+    name_leases.RecordHit(lookup.directory);
+    return true;
+  }
+
   // The cached answer, or one that follows from other leases.
   std::optional<Result<Answer>> AnswerLocally(LeaseClaim claim, VolumeId volume, const Query& query) {
     if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, query)) return entry->answer;
@@ -50,6 +62,7 @@ struct ViewReader::LeasedState {
     if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
       const auto parent = FindAttributes(claim, volume, {lookup->directory});
       if (parent && directories.IsAbsent(parent->first, lookup->name)) return MakeError(ErrorCode::kNotFound);
+      if (IsAbsentUnderNameLease(claim, volume, *lookup)) return MakeError(ErrorCode::kNotFound);
     }
     if (const auto* listing = std::get_if<ReadDirectoryQuery>(&query)) {
       const auto directory = FindAttributes(claim, volume, {listing->directory});
@@ -93,6 +106,7 @@ struct ViewReader::LeasedState {
   AnswerCache answers;
   ReadCache blocks;
   DirectoryPrefetcher directories;
+  NameLeasePolicy name_leases;
   uint64_t& hit_count;
 };
 
@@ -169,6 +183,8 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   mutation.requests_leases =
       requests_writer_leases_ && GetProperties(mutation.operation).follow_up_leases == FollowUpLeases::kRequested;
   mutation.accepts_partial_files = mutation.requests_leases;
+  mutation.requests_name_lease = mutation.requests_leases && pool_.feature_version() >= kFeatureVersion3 &&
+                                 leased_->name_leases.ShouldRequestLease(mutation.operation);
   // A wrong guess only leaves the true child's keys to be revoked.
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
     const AnswerCache::Entry* entry = leased_->answers.Find(volume, MakePathLookup(lookup.directory, lookup.name));
@@ -189,7 +205,9 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
 void ViewReader::RecordMutation(const Operation& operation, const MutationResult& result) {
   if (!leased_) return;
   for (const auto& [query, response] : result.leased_answers) leased_->CacheAnswer(view_.volume, query, response);
-  if (requests_writer_leases_) leased_->directories.RecordMutation(operation, result);
+  if (!requests_writer_leases_) return;
+  leased_->directories.RecordMutation(operation, result);
+  leased_->name_leases.RecordMutation(operation, result);
 }
 
 Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) {

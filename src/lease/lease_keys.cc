@@ -10,6 +10,9 @@ namespace {
 // No directory entry has these names.
 constexpr std::string_view kContent = "/content";
 constexpr std::string_view kPermissions = "/permissions";
+constexpr std::string_view kNames = "/names";
+
+constexpr uint32_t kMaxLeasedNameCount = 128;
 
 LeaseKey MakeKey(VolumeId volume, InodeId inode, std::string_view name) {
   return LeaseKey(ComputeChecksum(name, volume.value() + inode.value() * 0x9e3779b97f4a7c15) | 1);
@@ -52,6 +55,10 @@ LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode) { return MakeKey(volu
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing) {
   const VolumeId volume = query.view.volume;
   if (query.view.snapshot) return {};
+  if (const auto* listing = std::get_if<ReadDirectoryQuery>(&query.query); listing && listing->is_for_absence) {
+    const bool is_complete = answer.ok() && std::get<DirectoryPage>(*answer).is_last;
+    return {is_complete ? MakeKey(volume, listing->directory, kNames) : LeaseKey()};
+  }
   const QueryProperties properties = GetProperties(query.query);
   if (properties.lease == AnswerLease::kEntry) {
     return GetLookupKeys(volume, std::get<LookupQuery>(query.query), answer, is_file_changing);
@@ -77,15 +84,32 @@ void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::ve
     }
     if (kind != OperationTarget::kEntry) continue;
     add_key(inode, name);
+    if (!std::holds_alternative<RemoveEntry>(mutation.operation)) add_key(inode, kNames);
     if (const InodeId child = find_child(mutation.volume, {inode, std::string(name)})) {
       add_key(child, kContent);
       add_key(child, kPermissions);
+      add_key(child, kNames);
     }
   }
 }
 
-std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result,
-                                       bool accepts_partial_files) {
+InodeId FindDirectoryOfNewName(const Operation& operation) {
+  if (const auto* create = std::get_if<CreateInode>(&operation)) return create->directory;
+  if (const auto* link = std::get_if<CreateLink>(&operation)) return link->directory;
+  const auto* rename = std::get_if<RenameEntry>(&operation);
+  return rename != nullptr ? rename->target_directory : InodeId();
+}
+
+ReadDirectoryQuery MakeNamesQuery(InodeId directory) {
+  return {.directory = directory,
+          .max_entry_count = kMaxLeasedNameCount,
+          .accepts_empty_page = true,
+          .is_for_absence = true};
+}
+
+std::vector<Query> ListFollowUpQueries(const Mutation& mutation, const MutationResult& result) {
+  const Operation& operation = mutation.operation;
+  const bool accepts_partial_files = mutation.accepts_partial_files;
   const OperationProperties properties = GetProperties(operation);
   std::vector<Query> queries;
   if (properties.follow_up_leases == FollowUpLeases::kNone) return queries;
@@ -106,6 +130,7 @@ std::vector<Query> ListFollowUpQueries(const Operation& operation, const Mutatio
   if (const auto* close = std::get_if<CloseFile>(&operation); close != nullptr && close->follow_up_lookup) {
     queries.emplace_back(*close->follow_up_lookup);
   }
+  if (mutation.requests_name_lease) queries.emplace_back(MakeNamesQuery(FindDirectoryOfNewName(operation)));
   return queries;
 }
 

@@ -1,6 +1,7 @@
 // Which leases an answer depends on, and which a mutation ends. An inode has two keys: one for everything about it, and
 // one for its existence and permissions alone, so that path walks through a busy directory stay leased. Each directory
-// entry has its own key, and a directory's absent names share its first.
+// entry has its own key, and a directory's absent names share its first. A small directory's listing can also be
+// leased under a third key, which only a new name ends.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -21,8 +22,11 @@ LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode);
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing);
 // Relocations end no lease: a reader whose objects are gone validates again.
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys);
-// The queries that a mount sends right after `operation`, or before the next one like it.
-std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result,
-                                       bool accepts_partial_files);
+// InodeId() unless `operation` is a create, link or rename.
+InodeId FindDirectoryOfNewName(const Operation& operation);
+// While its answer is leased, the directory has no other names. The entries themselves may be outdated.
+ReadDirectoryQuery MakeNamesQuery(InodeId directory);
+// The queries that a mount sends right after `mutation`, or before the next one like it.
+std::vector<Query> ListFollowUpQueries(const Mutation& mutation, const MutationResult& result);
 
 }  // namespace rowan

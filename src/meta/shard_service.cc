@@ -75,7 +75,7 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
     const Mutation& mutation = request.mutations[index];
     Result<MutationResult>& result = response.mutation_results[index];
     if (!mutation.requests_leases || !result.ok()) continue;
-    for (Query& follow_up : ListFollowUpQueries(mutation.operation, *result, mutation.accepts_partial_files)) {
+    for (Query& follow_up : ListFollowUpQueries(mutation, *result)) {
       ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
       VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
       keys.push_back(GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));

@@ -1,10 +1,12 @@
 """What calls cost, in FUSE requests and in round trips to the metadata quorum."""
 
+import itertools
 import os
 import re
 import statistics
 import subprocess
 import urllib.request
+from functools import partial
 
 import pytest
 
@@ -78,6 +80,36 @@ def test_calls_in_a_shared_directory_need_at_most_two_validations_and_one_commit
     for name, (_, (max_validation_count, commit_count)) in calls.items():
         medians = [statistics.median(counts) for counts in zip(*samples[name])]
         assert medians[0] <= max_validation_count and medians[1] == commit_count, (name, samples)
+
+
+def test_new_names_need_no_validation_while_another_host_only_removes_names(shots_cluster, mounts):
+    metrics_url = re.search(r"http://\S+/metrics", "\n".join(shots_cluster.read_logs()["gateway-0"]))[0]
+    directory, other_host_directory = (mount / "frames" for mount in mounts)
+    other_host_directory.mkdir()
+    acquire_leases(directory.stat)
+    frame_names = (f"frame-{index}" for index in itertools.count())
+
+    def count_validations_of_frame():
+        name = next(frame_names)
+        old_count, _ = count_round_trips(metrics_url)
+        os.mknod(directory / f"{name}.tmp")
+        os.rename(directory / f"{name}.tmp", directory / name)
+        new_count, _ = count_round_trips(metrics_url)
+        os.unlink(other_host_directory / name)
+        assert not os.path.lexists(directory / name)
+        return new_count - old_count
+
+    counts = [count_validations_of_frame() for _ in range(ROUND_COUNT)]
+    assert statistics.median(counts) == 0, counts
+
+    source = mounts[1] / "source"
+    source.touch()
+    additions = {"file": os.mknod, "directory": os.mkdir, "symlink": partial(os.symlink, "target"),
+                 "link": partial(os.link, source), "renamed": partial(os.rename, source)}
+    for name, add_name in additions.items():
+        wait_until(lambda: count_validations_of_frame() == 0, "the names are leased")
+        add_name(other_host_directory / name)
+        assert os.path.lexists(directory / name)
 
 
 def test_first_open_of_a_changing_file_by_another_user_needs_two_validations(shots_cluster, mounts):

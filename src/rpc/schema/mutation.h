@@ -420,6 +420,8 @@ struct Mutation {
   bool needs_mirror_round = false;
   // Set by the gateway for an audited operation: the name in the sender's certificate. Feature version 3.
   std::string client_name;
+  // Adds MakeNamesQuery for the directory of the new name to the requested leases. Feature version 3.
+  bool requests_name_lease = false;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

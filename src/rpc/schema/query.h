@@ -78,6 +78,8 @@ struct ReadDirectoryQuery {
   static constexpr size_t kBaseFieldCount = 3;
   // Lets the server stop after bounded work even if it has found no entry. ViewReader sets it, and then continues.
   bool accepts_empty_page = false;
+  // The caller uses only the absence of names, so a complete listing can be leased until a name is added.
+  bool is_for_absence = false;
 
   QueryProperties GetProperties() const {
     return {directory, RequiredAccess::kRead, AnswerLease::kNone, BufferedWrites::kIrrelevant,
