@@ -78,7 +78,9 @@ std::string ProofSigner::SignDigests(std::string_view block_digests) const {
 
 ProofVerifier::ProofVerifier(std::string_view public_key) : signed_digests_(kMaxSignedDigestCount) {
   const unsigned char* input = GetBytes(public_key);
-  key_.reset(d2i_PUBKEY(nullptr, &input, std::ssize(public_key)), EVP_PKEY_free);
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(d2i_PUBKEY(nullptr, &input, std::ssize(public_key)));
+  if (key) context_.reset(EVP_PKEY_CTX_new(key.get(), nullptr), EVP_PKEY_CTX_free);
+  if (context_ && EVP_PKEY_verify_init(context_.get()) != 1) context_.reset();
   ERR_clear_error();
 }
 
@@ -95,12 +97,10 @@ bool ProofVerifier::VerifyPages(const SharedBlockId& block, PageMask pages, cons
 bool ProofVerifier::VerifySignature(const BlockProof& proof) {
   const std::string digest = ComputeDigest(proof.block_digests);
   if (signed_digests_.Find(digest) != nullptr) return true;
-  if (key_ == nullptr || proof.signature.size() != kSignatureBytes) return false;
+  if (context_ == nullptr || proof.signature.size() != kSignatureBytes) return false;
   const unsigned char* signature = GetBytes(proof.signature);
   const size_t size = std::min(kDerHeaderBytes + signature[1], kSignatureBytes);
-  const KeyContext context(EVP_PKEY_CTX_new(key_.get(), nullptr));
-  if (!context || EVP_PKEY_verify_init(context.get()) != 1 ||
-      EVP_PKEY_verify(context.get(), signature, size, GetBytes(digest), digest.size()) != 1) {
+  if (EVP_PKEY_verify(context_.get(), signature, size, GetBytes(digest), digest.size()) != 1) {
     ERR_clear_error();  // The TLS connections of this thread use the same queue.
     return false;
   }

@@ -11,6 +11,7 @@
 #include "base/lru_cache.h"
 #include "rpc/schema/cache_group.h"
 
+struct evp_pkey_ctx_st;
 struct evp_pkey_st;
 
 namespace rowan {
@@ -45,7 +46,8 @@ class ProofVerifier {
  private:
   bool VerifySignature(const BlockProof& proof);
 
-  std::shared_ptr<evp_pkey_st> key_;
+  // Null if the key is malformed. It is reused, because creating one searches OpenSSL's providers.
+  std::shared_ptr<evp_pkey_ctx_st> context_;
   // The digests of the BlockProof::block_digests that have had a valid signature.
   LruCache<std::string, Empty> signed_digests_;
 };

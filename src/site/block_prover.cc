@@ -5,6 +5,7 @@ namespace {
 
 // Each adds 32 bytes to the proofs of the others.
 constexpr size_t kMaxBlocksPerSignature = 16;
+constexpr size_t kMaxCheckedFileCount = 16 * 1024;
 
 }  // namespace
 
@@ -12,6 +13,7 @@ BlockProver::BlockProver(Runtime& runtime, const ProofSigner& signer, MapSource&
     : signer_(signer),
       maps_(maps),
       file_reader_(file_reader),
+      checked_files_(kMaxCheckedFileCount),
       proof_count_(runtime.metrics().GetValue("site_block_proofs_total")),
       signature_count_(runtime.metrics().GetValue("site_block_signatures_total")),
       signatures_(runtime, {.max_batch_cost = kMaxBlocksPerSignature}, std::bind_front(&BlockProver::SignBatch, this)) {
@@ -53,12 +55,15 @@ Task<Result<ProvenPages>> BlockProver::ReadPages(ReadProvenPagesRequest request)
 }
 
 Task<Status> BlockProver::CheckContent(View view, SharedBlockId block) {
+  block.index = 0;
+  if (checked_files_.Find({view.snapshot, block}) != nullptr) co_return {};
   ROWAN_CO_ASSIGN_OR_RETURN(const VersionedAnswer response,
                             co_await maps_.RunQuery({.view = view, .query = GetAttributesQuery{block.inode}}));
   ROWAN_CO_RETURN_IF_ERROR(response.answer);
   const auto* file = std::get_if<Attributes>(&*response.answer);
   if (file != nullptr && file->content_version == block.content_version && file->change_time == block.change_time &&
       file->size == block.file_size) {
+    checked_files_.Insert({view.snapshot, block}, {});
     co_return {};
   }
   co_return MakeError(ErrorCode::kStale, "inode {} of snapshot {} is not the content of version {} with {} bytes",

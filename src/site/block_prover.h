@@ -22,6 +22,8 @@ class BlockProver {
   const ProofSigner& signer_;
   MapSource& maps_;
   FileReader& file_reader_;
+  // The snapshots and first blocks of the files that have passed CheckContent, whose query occupies the main loop.
+  LruCache<std::pair<Version, SharedBlockId>, Empty> checked_files_;
   uint64_t& proof_count_;
   uint64_t& signature_count_;
   Batcher<std::string, Result<BlockProof>> signatures_;
