@@ -2,7 +2,7 @@
 
 With 160 hosts per site, a cold wave's reads queue in the sites' network. Hosts of a group therefore read a block from its owner.
 A peer costs a hop and a verification, so a host uses one only while its site answers slowly, or has at least
-32 sharing hosts. A tracker has not been tried.
+32 sharing hosts, or 96 with gateways. The [third round](#third-round) has the present design, and a model of a tracker.
 
 Tasks per second on the farm slice, with `--write-back`. The VMs differed, so only figures within one row compare.
 
@@ -85,14 +85,75 @@ cached MooseFS, but 0.76 times the defaults, which now read through gateways too
 only 13 to 18 MB of a task's reads, so they partly bypassed their groups. Either change 4 still does that during the first task, or the 156 links of
 each host were not yet open; no counter was collected that tells which. With forty shots sharing made 115 tasks/s, against 111 and 133 without it.
 
+## Third round
+
+### Where a sharing host's work goes
+
+A packet capture of one of 32 hosts on one machine shows 3.1 packets per read from a peer: the request, 1.2 for the response, and 0.9 acknowledgements,
+because the next request rarely uses the same link. Hosts pay both ends, so a read costs them 6 packet events where one from a server costs 2.5. That
+is inherent in TCP. The profile of a host's VM is flat: the tunnel has about 30% of the busy time, the threads that serve peers 10%, and no function of Rowan 1%.
+
+| Avoidable cost | Change |
+|---|---|
+| An owner filled a block tile by tile, because whole blocks needed four callers and an idle site. In the model below, a quarter of a first task's peer reads then miss. That was so near the limit of 0.7 that hosts probably left their groups, which would explain the sites' 0.33 to 0.50. | The second member's miss fetches the whole block, and the limit is 0.4 |
+| 156 idle links, each with a ping of four packets every 15 s (calculated) | Every 90 s |
+| Two disk writes per miss | Batches of 250 ms (`host-cache.md`) |
+| Each fetch queried the file's attributes on the site's main loop, which used 0.9 core in the first 6 s | Once per file and worker |
+
+None was measured alone on VMs. Handshakes and suspensions were wrong guesses: a host opened 164 connections for its 156 peers and its servers, sent
+200 to 300 probes in all, and suspended about one peer per wave or fewer.
+
+### A tracker, in a model
+
+The model replays the benchmark's reads for 160 hosts in lockstep, with unlimited caches and no delays. Its tracker is ideal: it knows every host's pages
+at once and for free. Asked per read, it names a host that has all of the range, or sends the bytes. Asked per file, it names the eight fullest holders
+with their pages. Each cell has the site's exchanges per miss of a host, and the site's bytes per byte that hosts miss.
+
+| | One shot: first task | Six tasks | Forty shots: first task | Six tasks |
+|---|---|---|---|---|
+| Owners fetch pages | 0.28; 0.23 | 0.10; 0.065 | 0.60; 0.45 | 0.34; 0.26 |
+| Whole blocks for the second member (built) | 0.14; 0.28 | 0.03; 0.065 | 0.34; 0.57 | 0.13; 0.27 |
+| Always whole blocks | 0.09; 0.30 | 0.02; 0.065 | 0.19; 0.65 | 0.07; 0.27 |
+| Tracker, per read | 1.00; 0.41 | 1.00; 0.21 | 1.00; 0.60 | 1.00; 0.42 |
+| Tracker, per file | 0.74; 0.72 | 0.53; 0.38 | 0.90; 0.88 | 0.58; 0.61 |
+
+A tracker loses in nearly every cell, because tiles overlap in part, and so no single host has a range that the group has as a whole. It was not built.
+Always fetching whole blocks would send five times the bytes of a large texture that only one host reads.
+
+### Which reads to share
+
+Half a slice as above, waves of 20 s with `--write-back`, on one set of VMs, one run per row. The site lost 1 to 54% of its CPU time to other guests, so differences
+below a tenth are noise.
+
+| Shape | Reads that ask the group | Tasks/s | First task: median, slowest, s | Site's bytes per distinct byte | Hosts' CPU per task, ms; packets |
+|---|---|---|---|---|---|
+| One shot | None | 40.0 | 5.9, 7.6 | 0.84 | 714; 1,277 |
+| | More while the group is faster than the servers; 28% | 37.9 | 6.3, 8.1 | 0.82 | 917; 1,679 |
+| | Half | 42.4 | 6.6, 9.8 | 0.41 | 861; 1,874 |
+| | 97% | 46.7 | 6.2, 8.1 | 0.16 | 968; 2,315 |
+| | All, under the profiler | 42.4 | 7.8, 9.4 | 0.13 | 993; 2,418 |
+| | All, always whole blocks, and disk batches of 5 ms | 43.3 | 7.0, 16.9 | 0.14 | 1,021; 2,399 |
+| | All, with delayed acknowledgements, Reno, and pings after 250 ms | 47.0 | 6.4, 8.3 | 0.12 | 936; 2,107 |
+| Forty shots | None | 56.0 | 8.2, 11.9 | 0.96 | 433; 764 |
+| | All | 58.8 | 11.5, 13.6 | 0.39 | 569; 1,347 |
+| | All at first, fewer while the group is a fifth slower | 52.4 | 10.7, 14.1 | 0.38 | 588; 1,363 |
+| One shot, site at 55 MB/s | More while the group is faster; 11% | 22.8 | 9.7, 14.2 | 0.13 | 974; 1,829 |
+| | All | 6.2 | 22.0, 23.3 | 0.37 | 2,612; 5,839 |
+
+**Choosing by response time was a wrong guess** (commit `d9b4f37`). A hit takes 4.0 ms, a read from a loaded server 5.7 ms, and one from an idle server 3.3 ms.
+A miss takes 13 to 30 ms, so a cold group looks slow, and hosts that avoid it never fill it. The TCP and ping settings save an eighth of the packets, but
+showed no gain beyond the noise, and would change failure detection. They were not kept.
+
+**Misses are what remains.** Only 4% of the reads miss with one shot, but nearly all of them in the first task, and at 55 MB/s each waits 147 ms. So an owner
+whose fetches are slow now *redirects* a caller that has gateways. It fills the block in the background if a second member has asked for it, one block at a
+time, with a pause of twice the fetch's duration.
+
+### A test that failed once
+
+`FailingPeerTest` with slow links failed once, although it has a fixed seed. Its output was not kept, and it passed 120 repetitions on the old code and 440 other
+seeds after the first of these changes. Reading the code found two defects, both fixed. The id of a site's random key was a varint of varying size, so runs could
+differ. And the time of a peer's first probe was ignored because of the handshake, also after a suspension for a timeout, so a slow peer came back into use.
+
 ## Open
 
-- **Forty shots**, on half a slice, made 0.47 times the rate of `--no-prefetch` without sharing, and 0.62 times that of the defaults. Four hosts share a shot, so a
-  group can save at most three quarters, and a first task's reads miss half the time and pay both hops. Hosts still relayed 2.5 MB per task, and the
-  site used 92 ms of CPU per task against 37. A proof makes it read and hash a whole block for the first tile, which is the suspect, but that run
-  has no profile. A tracker has not been built: it would need the same proofs, and a message to the site per read.
-- **The roofline of one shot** is the hosts' CPU: 80 vCPUs at 1.0 to 1.3 s per task allow 62 to 79 tasks/s, of which the runs reach 62%. A miss
-  costs the hosts' tunnels about three packets at each end.
-- **A first task** makes about 750 misses in series. At the least round trip of 2 ms and with a second hop for a quarter, that is 1.9 s, and the median
-  is 6.6 to 8.3 s. At 55 MB/s, the 0.9 GB that the first tasks need take 16 s.
 - An owner that falsely claims to have waited, and answers probes at once, is not suspended for slow reads. It can delay a read, but not change it.

@@ -17,6 +17,9 @@ Entries are whatever ranges the kernel asked for, cut at 128 KiB. Aligned blocks
 a cold 4 KiB read into a larger one. The reply does not wait for the write, a queue of 64 MiB drops what the disk cannot
 take, and the write bypasses the page cache, which has the same bytes already as pages of the mount.
 
+Batches first waited 5 ms. A cold task's misses are serial and about that far apart, so each cost a data write and an index write. They now wait
+250 ms, and reads use the queue meanwhile. In a host's profile on tmpfs, the thread that writes fell from 6.4% to 1.5%, one run each.
+
 Eviction deletes the oldest of 32 segments. A hit in that segment copies the entry forward, so that a texture which every
 frame reads outlives any number of one-time reads.
 
