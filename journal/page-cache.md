@@ -133,6 +133,9 @@ AIO and io_uring hide the flag, and still lost those appends. Such a write now f
 which the kernel has for the repetition. Failing at every conflict would also refuse a host's overwrites of its own data after a takeover,
 when any offset may be the kernel's size.
 
+That first fix still lost up to 127 of 600 appends beside a loop of `stat`, which raises the size after the kernel has chosen the offset. So the
+mount keeps the sizes that it has replaced since the last write. Keeping only their minimum would refuse any overwrite of the grown part.
+
 ## A growth that never finished
 
 The test of copies beside page faults once hung for minutes, with every open and lookup of the file waiting. A growth repeats its drop

@@ -9,6 +9,7 @@ import platform
 import struct
 import subprocess
 import threading
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -161,6 +162,31 @@ def test_hidden_append_flag_overwrites_nothing(shots_cluster, options):
                 result = append_buffers(file.fileno(), buffers)
             assert result == 1
     assert paths[0].read_bytes() == b"012345"
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_append_flag_overwrites_nothing_while_stat_raises_the_size(mounts, is_hidden):
+    (mounts[0] / "log").touch()
+    finished_indexes = []
+
+    def append_records(index):
+        append_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND) if is_hidden else (
+            lambda descriptor, buffers: os.pwritev(descriptor, buffers, 0, os.RWF_APPEND))
+        try:
+            with open(mounts[index] / "log", "r+b", 0) as file:
+                for _ in range(200):
+                    while (result := append_buffers(file.fileno(), [bytearray([index])])) != 1:
+                        assert result == -errno.EINTR
+        finally:
+            finished_indexes.append(index)
+
+    def poll_size(mount):
+        while len(finished_indexes) < 2:
+            (mount / "log").stat()
+
+    run_concurrently(*(partial(append_records, index) for index in range(2)),
+                     *(partial(poll_size, mount) for mount in mounts))
+    assert sorted((mounts[0] / "log").read_bytes()) == [0] * 200 + [1] * 200
 
 
 @pytest.mark.parametrize("options", [[], ["--write-back"]])

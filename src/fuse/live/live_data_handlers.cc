@@ -156,10 +156,10 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
 // the offset of its own file size, so the call is examined only if its offset and its handle's flag may disagree.
 Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data) {
   const auto open_file = FindOpenFile(write.inode.value());
+  const auto is_outgrown = [&] { return page_cache_.IsOutgrownSize(write.inode, write.offset); };
   const bool may_be_append = page_cache_.MayBeKernelSize(write.inode, write.offset);
-  const std::optional<uint64_t> kernel_size = page_cache_.FindKernelSize(write.inode);
   bool needs_call_flags = write.is_append && !may_be_append;
-  if (!write.is_append && may_be_append) {
+  if (!write.is_append && (may_be_append || is_outgrown())) {
     WriteData write_to_hole = write;
     write_to_hole.expected_extents_checksum = ComputeExtentsChecksum({});
     const Status status = co_await open_file->Write(thread_id, write_to_hole, data, is_deferred);
@@ -173,8 +173,9 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
       write.is_append = (call.flags & RWF_APPEND) != 0;
     }
     // A hidden RWF_APPEND would overwrite another host's append. If the call is repeated, the kernel has the new size.
-    const bool has_grown = kernel_size && page_cache_.FindKernelSize(write.inode) > kernel_size;
-    if (call.kind == CallKind::kUnknown && !write.is_append && has_grown) co_return MakeError(ErrorCode::kInterrupted);
+    if (call.kind == CallKind::kUnknown && !write.is_append && is_outgrown()) {
+      co_return MakeError(ErrorCode::kInterrupted);
+    }
   }
   co_return co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
 }

@@ -20,6 +20,14 @@ constexpr Duration kTruncationTimeout = 5s;
 constexpr Duration kTruncationDropTimeout = 100ms;
 // The kernel ignores every GETATTR while this host changes the size.
 constexpr int kMaxProbeCount = 3;
+// Further ranges are merged into one.
+constexpr size_t kMaxOutgrownRangeCount = 256;
+
+bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {
+  return std::ranges::any_of(ranges, [&](ByteRange range) { return offset - range.offset < range.length; });
+}
+
+bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
@@ -58,8 +66,7 @@ struct PageCache::File : KernelInode {
   }
   // A host's own writes change the version too, and must not keep dropping the pages of its mappings.
   bool NeedsPagePolling() const {
-    const auto is_writable = [](int flags) { return (flags & O_ACCMODE) != O_RDONLY; };
-    return started_read_count > 0 && !(has_local_writes && HasHandleWithFlags(is_writable));
+    return started_read_count > 0 && !(has_local_writes && HasHandleWithFlags(IsWritable));
   }
   // A copy or an asynchronous O_DIRECT read at the kernel's size returns 0 without a request.
   bool NeedsSizePolling() const {
@@ -74,6 +81,13 @@ struct PageCache::File : KernelInode {
   void RecordShortRead(uint64_t end_offset) {
     ++short_read_count;
     min_size = std::min(min_size, end_offset);
+  }
+  void RecordOutgrownSizes(uint64_t end_size) {
+    if (end_size <= min_size || !HasHandleWithFlags(IsWritable)) return;
+    outgrown_sizes.push_back({min_size, end_size - min_size});
+    if (outgrown_sizes.size() <= kMaxOutgrownRangeCount) return;
+    const uint64_t first_size = std::ranges::min(outgrown_sizes, {}, &ByteRange::offset).offset;
+    outgrown_sizes = {{first_size, kMaxFileBytes - first_size}};
   }
   // Whether nothing may touch the kernel's attributes, because a short read is about to lower its size.
   bool IsShrinking(TimePoint now) {
@@ -105,6 +119,7 @@ struct PageCache::File : KernelInode {
   Semaphore mutex{1};
   TimePoint retry_deadline = TimePoint::min();  // For the repetition of a refused read.
   std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
+  std::vector<ByteRange> outgrown_sizes;        // As in IsOutgrownSize.
   std::multiset<uint64_t> probe_sizes;          // For which LowerKernelSize waits.
 };
 
@@ -126,9 +141,9 @@ std::optional<Attributes> PageCache::FindLastAttributes(InodeId inode) const {
   return file ? file->attributes : std::nullopt;
 }
 
-std::optional<uint64_t> PageCache::FindKernelSize(InodeId inode) const {
+bool PageCache::IsOutgrownSize(InodeId inode, uint64_t size) const {
   const auto file = FindFile(inode);
-  return file && file->attributes ? std::optional(file->size.bytes) : std::nullopt;
+  return file && ContainsOffset(file->outgrown_sizes, size);
 }
 
 bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
@@ -335,12 +350,16 @@ Task<bool> PageCache::RecordSmallerSize(File& file, uint64_t size) {
 }
 
 Task<> PageCache::RaiseSize(File& file, uint64_t size) {
+  // After RestoreHandle, the first size says nothing about a growth.
+  const bool is_known = file.size.bytes > 0 || file.size.max_bytes < kMaxFileBytes;
+  const uint64_t end_of_old_sizes = std::min(file.size.max_bytes + 1, size);
   file.size.RecordOffer(size);
   file.size.may_be_smaller = true;
   file.raised_size = size;
   const absl::Cleanup finish = [&] { file.raised_size = 0; };
   if (size > 0) co_await kernel_.RaiseCachedSize(file.node, size, /*may_have_pages=*/file.was_readable);
   file.size.may_be_smaller = file.size.bytes != size;
+  if (is_known) file.RecordOutgrownSizes(end_of_old_sizes);
   file.min_size = file.size.bytes;
 }
 
@@ -415,10 +434,7 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   const ByteRange range = read.range;
   Runtime& runtime = kernel_.runtime();
   const auto may_exceed_end = [&] { return std::max(file.size.max_bytes, next_size) > end_offset; };
-  const auto is_repetition = [&] {
-    return std::ranges::any_of(file.refused_ranges,
-                               [&](ByteRange refused) { return range.offset - refused.offset < refused.length; });
-  };
+  const auto is_repetition = [&] { return ContainsOffset(file.refused_ranges, range.offset); };
   // The kernel repeats a failed read-ahead page by page, but a page fault whose own read fails raises SIGBUS, which is
   // right only for a page without data.
   const bool is_partial_page = end_offset > range.offset && std::cmp_less_equal(range.length, getpagesize());
@@ -502,6 +518,10 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   const ByteRange range = part.range;
   const auto file = FindFile(part.inode);
   const uint64_t finished_read_count = file ? file->finished_read_count : 0;
+  // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
+  const absl::Cleanup finish = [&] {
+    if (file) file->outgrown_sizes.clear();
+  };
   ROWAN_CO_RETURN_IF_ERROR(co_await change);
   // The kernel drops the range before the write, if it allows shared mappings, but may have read it again since.
   if (file && file->page_end_offset > range.offset && file->min_size > range.offset &&

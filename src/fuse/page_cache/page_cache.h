@@ -69,8 +69,8 @@ class PageCache {
 
   // The newest attributes that the kernel has been told of an open file. Empty after RestoreHandle.
   std::optional<Attributes> FindLastAttributes(InodeId inode) const;
-  // The size that the kernel has last been given. Empty as long as FindLastAttributes is.
-  std::optional<uint64_t> FindKernelSize(InodeId inode) const;
+  // Whether the kernel's size may have been `size` since the last write, and has been raised for a larger file.
+  bool IsOutgrownSize(InodeId inode, uint64_t size) const;
   // False only if the kernel's size of an open file is certain to differ from `size`.
   bool MayBeKernelSize(InodeId inode, uint64_t size) const;
 
