@@ -136,6 +136,10 @@ when any offset may be the kernel's size.
 That first fix still lost up to 127 of 600 appends beside a loop of `stat`, which raises the size after the kernel has chosen the offset. So the
 mount keeps the sizes that it has replaced since the last write. Keeping only their minimum would refuse any overwrite of the grown part.
 
+Records still vanished, 63 of 400, and the refusal itself was the cause. After any failed asynchronous write beyond its size, the kernel truncates the file to
+that size (`fuse_do_truncate` in `fuse_direct_IO`). So a write that a quota refused had always removed other hosts' appends. That SETATTR equals the one of
+`ftruncate`. The first after a failed write is now refused if it has the kernel's size, unless `/proc` shows an `ftruncate`.
+
 ## A growth that never finished
 
 The test of copies beside page faults once hung for minutes, with every open and lookup of the file waiting. A growth repeats its drop

@@ -201,6 +201,19 @@ def test_hidden_call_overwrites_the_data_of_its_own_host(shots_cluster, options)
     assert (client.path / "image").read_bytes() == bytes([6] * 6)
 
 
+def test_failed_asynchronous_write_truncates_nothing(shots_cluster):
+    shots_cluster.run("volume", "create", "logs", "--quota", "64K")
+    paths = [shots_cluster.mount("logs").path / "log" for _ in range(2)]
+    with open(paths[0], "ab", 0) as file:
+        paths[1].write_bytes(b"record")
+        assert create_asynchronous_call(IOCB_CMD_PWRITEV)(file.fileno(), [bytearray(100_000)]) == -errno.EDQUOT
+        assert paths[1].read_bytes() == b"record"
+        with pytest.raises(OSError, match="quota"):
+            file.write(bytes(100_000))
+        file.truncate(0)
+        assert paths[1].read_bytes() == b""
+
+
 def build_page_limit_script(cluster, page_count, command):
     """For a new mount namespace. A file stands in for the sysctl, which all tests on this machine share."""
     (limit_path := cluster.root / "limit").write_text(str(page_count))

@@ -80,6 +80,8 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_renameat:
     case SYS_renameat2:
       return {CallKind::kRename};
+    case SYS_ftruncate:
+      return {CallKind::kTruncate};
     default:
       return {IsOtherPathCall(number) ? CallKind::kOtherPathCall : CallKind::kUnknown};
   }

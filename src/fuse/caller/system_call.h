@@ -24,6 +24,7 @@ enum class CallKind : uint8_t {
   kSplice,  // Also sendfile and copy_file_range.
   kOpen,
   kRename,
+  kTruncate,       // Only ftruncate.
   kOtherPathCall,  // Such as stat, unlink and chmod.
 };
 

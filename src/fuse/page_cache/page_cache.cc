@@ -106,6 +106,7 @@ struct PageCache::File : KernelInode {
   bool was_readable = false;
   bool is_copy_source = false;
   bool has_local_writes = false;
+  bool has_failed_write = false;  // Since the last truncation through a handle.
   // No cached page is older.
   Version page_version;
   // No page from here on is cached or being read.
@@ -518,11 +519,15 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   const ByteRange range = part.range;
   const auto file = FindFile(part.inode);
   const uint64_t finished_read_count = file ? file->finished_read_count : 0;
-  // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
+  bool has_failed = true;
   const absl::Cleanup finish = [&] {
-    if (file) file->outgrown_sizes.clear();
+    if (!file) return;
+    // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
+    file->outgrown_sizes.clear();
+    file->has_failed_write |= has_failed;
   };
   ROWAN_CO_RETURN_IF_ERROR(co_await change);
+  has_failed = false;
   // The kernel drops the range before the write, if it allows shared mappings, but may have read it again since.
   if (file && file->page_end_offset > range.offset && file->min_size > range.offset &&
       (file->started_read_count > finished_read_count || !kernel_.kernel_features().AllowsSharedMappings())) {
@@ -553,6 +558,12 @@ void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
   if (!file || thread_id == 0 || file->size.extending_thread_id != thread_id) return;
   file->size.extending_thread_id = 0;
   file->size.may_be_smaller = false;
+}
+
+bool PageCache::MayUndoFailedWrite(InodeId inode, uint64_t size) {
+  const auto file = FindFile(inode);
+  return file && std::exchange(file->has_failed_write, false) &&
+         (MayBeKernelSize(inode, size) || IsOutgrownSize(inode, size));
 }
 
 Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
