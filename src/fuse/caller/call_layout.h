@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "fuse/caller/system_call.h"
 #include "rpc/schema/file_types.h"
+#include "runtime/system_call.h"
 
 namespace rowan {
 

@@ -1,5 +1,4 @@
-// The system call in which a thread waits for a FUSE reply, from /proc/TID/syscall. A request itself does not say
-// whether it is a whole call or a part, or which call has caused a lookup.
+// The system call in which another thread sleeps, from /proc/TID/syscall.
 //
 // The file needs the right to trace the thread, and shows nothing of AIO or io_uring. So every user of it has a safe
 // behavior for an unknown call.
@@ -43,7 +42,7 @@ struct SystemCall {
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These take kernel locks that the thread's process may hold until it gets a reply: see kInspectionTimeout.
+// These take kernel locks that the thread's process may hold for as long as it sleeps: use CallOnWorker.
 // `file` is a /proc/TID/syscall. Empty while the thread is running.
 std::optional<SystemCall> TryReadSystemCall(const FileDescriptor& file);
 SystemCall ReadSystemCall(pid_t thread_id);

@@ -1,4 +1,4 @@
-#include "fuse/caller/system_call.h"
+#include "runtime/system_call.h"
 
 #include <sys/syscall.h>
 
