@@ -138,7 +138,9 @@ mount keeps the sizes that it has replaced since the last write. Keeping only th
 
 Records still vanished, 63 of 400, and the refusal itself was the cause. After any failed asynchronous write beyond its size, the kernel truncates the file to
 that size (`fuse_do_truncate` in `fuse_direct_IO`). So a write that a quota refused had always removed other hosts' appends. That SETATTR equals the one of
-`ftruncate`. The first after a failed write is now refused if it has the kernel's size, unless `/proc` shows an `ftruncate`.
+`ftruncate`. The first after a failed write is now refused if it has the kernel's size, unless `/proc` shows an `ftruncate`. So is one that would shorten a file
+which has grown, because EFAULT sends no WRITE. In that case an append between the check and the commit is still lost; closing that window needs a
+truncation that is conditional on the size.
 
 ## A growth that never finished
 

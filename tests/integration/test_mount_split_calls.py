@@ -201,12 +201,16 @@ def test_hidden_call_overwrites_the_data_of_its_own_host(shots_cluster, options)
     assert (client.path / "image").read_bytes() == bytes([6] * 6)
 
 
-def test_failed_asynchronous_write_truncates_nothing(shots_cluster):
+@pytest.mark.parametrize("error_number", [errno.EDQUOT, errno.EFAULT])
+def test_failed_asynchronous_write_truncates_nothing(shots_cluster, error_number):
+    buffer = mmap.mmap(-1, 100_000)
+    if error_number == errno.EFAULT:
+        assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(buffer)), ctypes.c_size_t(len(buffer)), 0) == 0
     shots_cluster.run("volume", "create", "logs", "--quota", "64K")
     paths = [shots_cluster.mount("logs").path / "log" for _ in range(2)]
     with open(paths[0], "ab", 0) as file:
         paths[1].write_bytes(b"record")
-        assert create_asynchronous_call(IOCB_CMD_PWRITEV)(file.fileno(), [bytearray(100_000)]) == -errno.EDQUOT
+        assert create_asynchronous_call(IOCB_CMD_PWRITEV)(file.fileno(), [buffer]) == -error_number
         assert paths[1].read_bytes() == b"record"
         with pytest.raises(OSError, match="quota"):
             file.write(bytes(100_000))

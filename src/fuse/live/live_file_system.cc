@@ -234,10 +234,8 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     Caller caller = GetCaller(request);
     if (!change.is_open_for_writing) {
       ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, change.inode, S_IWOTH));
-    } else if (page_cache_.MayUndoFailedWrite(change.inode, *change.size)) {
-      // It would remove other hosts' appends. The kernel ignores the error, and a hidden ftruncate can be repeated.
-      const SystemCall call = co_await inspector().FindSystemCall(caller.thread_id(), WaitingRequest::kOther);
-      if (call.kind != CallKind::kTruncate) co_return MakeError(ErrorCode::kInterrupted);
+    } else {
+      ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.CheckTruncation(change.inode, *change.size, caller.thread_id()));
     }
     ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
     if (change.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));

@@ -106,7 +106,7 @@ struct PageCache::File : KernelInode {
   bool was_readable = false;
   bool is_copy_source = false;
   bool has_local_writes = false;
-  bool has_failed_write = false;  // Since the last truncation through a handle.
+  bool has_failed_write = false;  // Since CheckTruncation has last refused.
   // No cached page is older.
   Version page_version;
   // No page from here on is cached or being read.
@@ -560,10 +560,16 @@ void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
   file->size.may_be_smaller = false;
 }
 
-bool PageCache::MayUndoFailedWrite(InodeId inode, uint64_t size) {
+Task<Status> PageCache::CheckTruncation(InodeId inode, uint64_t size, pid_t thread_id) {
   const auto file = FindFile(inode);
-  return file && std::exchange(file->has_failed_write, false) &&
-         (MayBeKernelSize(inode, size) || IsOutgrownSize(inode, size));
+  if (!file || (!MayBeKernelSize(inode, size) && !IsOutgrownSize(inode, size))) co_return Status{};
+  const SystemCall call = co_await kernel_.inspector().FindSystemCall(thread_id, WaitingRequest::kOther);
+  if (call.kind == CallKind::kTruncate) co_return Status{};
+  // The write may also have failed without a request to this process, as for EFAULT.
+  ROWAN_CO_RETURN_IF_ERROR(co_await RefreshSize(inode));
+  file->outgrown_sizes.clear();
+  const bool may_remove_data = std::exchange(file->has_failed_write, false) || file->min_size > size;
+  co_return may_remove_data ? MakeError(ErrorCode::kInterrupted) : Status{};
 }
 
 Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {

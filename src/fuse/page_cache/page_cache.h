@@ -58,9 +58,9 @@ class PageCache {
   // For a request that shows that the thread's last write has returned. The kernel then needs no notification of its
   // size.
   void RecordWriterReturn(InodeId inode, pid_t thread_id);
-  // Call it once for each truncation through a handle. Whether it may be the kernel's own, which follows a failed
-  // asynchronous write and restores the kernel's size.
-  bool MayUndoFailedWrite(InodeId inode, uint64_t size);
+  // Call it before a truncation through a handle. kInterrupted if it may be the kernel's own, which follows a failed
+  // asynchronous write, and would remove other hosts' appends. A hidden ftruncate succeeds when it is repeated.
+  Task<Status> CheckTruncation(InodeId inode, uint64_t size, pid_t thread_id);
   // Call it before a truncation to `size`. Short reads then wait for the reply.
   Task<> PrepareTruncation(InodeId inode, uint64_t size);
   // For O_TRUNC and the reply to SETATTR, whose size the kernel takes unconditionally.
