@@ -150,7 +150,7 @@ time, with a pause of twice the fetch's duration.
 
 ### A test that failed once
 
-`FailingPeerTest` with slow links failed once, although it has a fixed seed. Its output was not kept, and it passed 120 repetitions on the old code and 440 other
+`FailingPeerTest` with slow links failed once, although it has a fixed seed. Its output was not kept, and it passed 120 repetitions on the old code and 400 other
 seeds after the first of these changes. Reading the code found two defects, both fixed. The id of a site's random key was a varint of varying size, so runs could
 differ. And the time of a peer's first probe was ignored because of the handshake, also after a suspension for a timeout, so a slow peer came back into use.
 
