@@ -153,7 +153,7 @@ Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
     offset += part.length;
     if (Contains(file, part)) continue;
     Result<BufferList> data;
-    if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, SharedReadKind::kGuess);
+    if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, SharedReadKind::kWarming);
     if (!data.ok()) data = co_await FetchWhenAdmitted({file.reader->view(), file.content.inode, part});
     ROWAN_CO_RETURN_IF_ERROR(data);
     prefetched_bytes_ += part.length;

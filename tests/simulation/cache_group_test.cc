@@ -104,7 +104,7 @@ class CacheGroupTest : public testing::Test {
     return files;
   }
 
-  // The host has no disk cache, so each of its reads asks the group or a site.
+  // By default the host has no disk cache, so each of its reads asks the group or a site.
   Task<> RunHost(SharingHost* host, Runtime& runtime) {
     RpcClient rpc_client(runtime);
     ServerPool sites(rpc_client, {NodeKind::kSite, cluster_.ListEndpoints(NodeKind::kSite), "site-0"});
@@ -114,7 +114,8 @@ class CacheGroupTest : public testing::Test {
     };
     CacheGroup group(sites, {.channel = kChannel, .find_local_endpoint = find_endpoint});
     EXPECT_THAT(co_await group.Start(), IsOk());
-    const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, {.capacity_bytes = 0});
+    const std::unique_ptr<DiskCache> disk_cache =
+        co_await DiskCache::Open(runtime, {.capacity_bytes = disk_cache_bytes_});
     ReleaseContent content(sites, *disk_cache);
     content.SetCacheGroup(group);
     if (uses_gateways_) content.EnableOverflow(kChannel);
@@ -182,6 +183,7 @@ class CacheGroupTest : public testing::Test {
     return cluster_.GetMetric(R"(rpc_requests_total{method="ReadSharedPages"})", owner_name);
   }
 
+  uint64_t disk_cache_bytes_ = 0;
   bool uses_gateways_ = false;
   std::deque<SharingHost> hosts_;
   SimulatedCluster cluster_;
@@ -201,6 +203,17 @@ TEST_F(CacheGroupTest, SiteSendsEachReleaseOnce) {
   EXPECT_LT(CountSiteCopies(), 1.1);
   files_ = old_files;
   EXPECT_LT(CountSiteCopies(), 0.1);
+}
+
+TEST_F(CacheGroupTest, SiteSendsAWarmedFileOnce) {
+  disk_cache_bytes_ = 32 * kMiB;
+  AddHosts(kCrowdSize);
+  const uint64_t initial_bytes = cluster_.GetMetric("rpc_bytes_sent_total", "site-0");
+  for (SharingHost& host : hosts_) {
+    const ReleasedFile file(std::make_shared<ViewReader>(*host.sites, files_[0].view), files_[0].attributes);
+    EXPECT_THAT(Run(host.content->FetchToDisk(file, {0, kFileBytes})), IsOk());
+  }
+  EXPECT_LT(cluster_.GetMetric("rpc_bytes_sent_total", "site-0") - initial_bytes, 2 * kFileBytes);
 }
 
 TEST_F(CacheGroupTest, FewHostsShareOnlyWhileTheirSiteIsCongested) {

@@ -169,8 +169,9 @@ Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, Sh
     }
     const ByteRange part{offset - block.GetOffset(),
                          std::min(end_offset, block.GetOffset() + kSharedBlockBytes) - offset};
-    const ReadSharedPagesRequest request{membership_->self, file.reader->view().snapshot,   block,
-                                         GetPageMask(part), kind == SharedReadKind::kGuess, policy_.has_gateways()};
+    const ReadSharedPagesRequest request{
+        membership_->self, file.reader->view().snapshot,   block,
+        GetPageMask(part), kind == SharedReadKind::kGuess, policy_.has_gateways() || kind == SharedReadKind::kWarming};
     reads.push_back(ReadBlock(*owner_id, request, part, kind == SharedReadKind::kAwaited));
     offset += part.length;
   }
@@ -187,7 +188,7 @@ Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPage
     response = co_await (owner_id == request.caller.member_id ? ReadOwnedPages(request)
                                                               : peers_.ReadPages(owner_id, request, is_last_attempt));
     is_hit &= response.fetched_bytes == 0;
-    if (!response.is_site_busy || request.has_gateways || !response.pages.data.empty()) break;
+    if (!response.is_site_busy || request.accepts_redirect || !response.pages.data.empty()) break;
   }
   const BufferList& data = response.pages.data;
   // A failure is one member's, which is then suspended, and says nothing about the group.

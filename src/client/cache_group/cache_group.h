@@ -25,6 +25,7 @@ struct CacheGroupOptions {
 enum class SharedReadKind : uint8_t {
   kAwaited,  // A reader waits for it.
   kStream,   // Continues a sequential read.
+  kWarming,  // The owner fetches it only if the site does not queue.
   kGuess,    // The owner may decline to fetch it.
 };
 

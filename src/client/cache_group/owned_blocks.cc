@@ -19,8 +19,8 @@ constexpr uint64_t kGuessBytesPerFastByte = 2;
 constexpr uint64_t kMaxGuessAllowanceBytes = 1 * kMiB;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kSilenceTimeout = 400ms;
-// For a caller with gateways. It ends the waits that have begun before the site was known to queue.
-constexpr Duration kMaxWaitWithGateways = 40ms;
+// Ends the waits that have begun before the site was known to queue.
+constexpr Duration kMaxWaitBeforeRedirect = 40ms;
 constexpr int kAveragedFetchCount = 4;
 // The pause between two fetches for redirected callers, as a multiple of a fetch's time.
 constexpr int kFillPauseFactor = 2;
@@ -53,7 +53,7 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
 
   SharedPages response;
   const TimePoint deadline =
-      last_read_time_ + (request.has_gateways ? kMaxWaitWithGateways : ReadSharedPagesRequest::kMaxWait);
+      last_read_time_ + (request.accepts_redirect ? kMaxWaitBeforeRedirect : ReadSharedPagesRequest::kMaxWait);
   while ((request.pages & ~block->present_pages) != 0) {
     if (!block->is_fetching) {
       const PageMask pages = response.fetched_bytes == 0 ? ChoosePagesToFetch(request, *block) : 0;
@@ -78,7 +78,7 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
 }
 
 bool OwnedBlocks::ShouldRedirect(const ReadSharedPagesRequest& request) const {
-  return request.has_gateways && IsSiteReadSlow(fetch_time_, rpc_client_.GetRoundTripTime(site_));
+  return request.accepts_redirect && IsSiteReadSlow(fetch_time_, rpc_client_.GetRoundTripTime(site_));
 }
 
 PageMask OwnedBlocks::ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) {

@@ -36,7 +36,7 @@ class OwnedBlocks {
     WaitQueue fetch_ended;
   };
 
-  // Whether the caller should ask a gateway for the pages that are absent.
+  // Whether the caller should use its other source for the pages that are absent.
   bool ShouldRedirect(const ReadSharedPagesRequest& request) const;
   // Zero if the request is declined. A guess is charged to `guess_allowance_bytes_`.
   PageMask ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block);

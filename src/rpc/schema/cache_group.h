@@ -158,8 +158,8 @@ struct ReadSharedPagesRequest {
   SharedBlockId block;
   PageMask pages = 0;
   bool is_guess = false;  // No reader waits for it.
-  // The caller would rather ask a gateway than wait for a site that queues.
-  bool has_gateways = false;
+  // The caller has another source, and does not want to wait for a site that queues.
+  bool accepts_redirect = false;
 
   size_t GetMaxReplySize() const { return std::popcount(pages) * kSharedPageBytes; }
 };
