@@ -12,6 +12,7 @@ MOCK_GUEST_SOURCE = r"""
 #include <dlfcn.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -29,7 +30,8 @@ FILE* fopen64(const char* path, const char* mode) { return CALL_NEXT(fopen64, re
 int clock_gettime(clockid_t clock, struct timespec* time) {
   static __thread struct timespec last_boot_time;
   const int is_device = clock < 0 && (clock & 7) == 3;
-  const int result = CALL_NEXT(clock_gettime, is_device ? CLOCK_REALTIME : clock, time);
+  // dlsym allocates memory, and a sanitizer's allocator reads the clock.
+  const int result = syscall(SYS_clock_gettime, is_device ? CLOCK_REALTIME : clock, time);
   if (clock != CLOCK_BOOTTIME) return result;
   if (last_boot_time.tv_sec == 0 || access(DIRECTORY "/paused", F_OK) != 0) last_boot_time = *time;
   *time = last_boot_time;
