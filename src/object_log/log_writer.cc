@@ -19,6 +19,7 @@ LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentS
       flush_count_(runtime.metrics().GetValue("object_log_flushes_total")),
       written_bytes_(runtime.metrics().GetValue("object_log_written_bytes_total")) {
   for (size_t stream_index = 0; Stream & stream : streams_) {
+    stream.has_large_writes = (stream_index & (kBulkBit | kSurvivorBit)) != 0;
     stream.policy = (stream_index++ & kUncachedBit) != 0 ? CachePolicy::kUncached : CachePolicy::kCached;
     tasks_.Spawn(WriteBatches(stream));
   }
@@ -66,7 +67,8 @@ Task<> LogWriter::WriteBatches(Stream& stream) {
 Task<Status> LogWriter::OpenSegment(Stream& stream) {
   const Semaphore::Permit permit = co_await creation_mutex_.Acquire();
   stream.position = {segments_.next_number(), 0};
-  ROWAN_CO_ASSIGN_OR_RETURN(const SegmentNumber number, co_await segments_.Create(stream.policy));
+  ROWAN_CO_ASSIGN_OR_RETURN(const SegmentNumber number,
+                            co_await segments_.Create(stream.policy, stream.has_large_writes));
   ROWAN_CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await segments_.Open(number));
   stream.appender.emplace(std::move(file), stream.policy);
   co_return Status();

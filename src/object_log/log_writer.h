@@ -54,6 +54,7 @@ class LogWriter {
 
   struct Stream {
     CachePolicy policy = CachePolicy::kCached;
+    bool has_large_writes = false;
     std::optional<LogAppender> appender;  // Unset if no segment is active.
     // The end of the records that are in the index.
     SegmentPosition position;

@@ -56,21 +56,25 @@ Task<Result<std::shared_ptr<File>>> SegmentSet::Open(SegmentNumber number) {
   co_return MakeError(ErrorCode::kCorrupt, "segment {} is missing from {:?}", number, directory_);
 }
 
-Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy) {
+Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy, bool has_large_writes) {
   const SegmentNumber number = next_number_++;
   const uint64_t salt = runtime_.GetRandom();
   // Creating a file syncs the directory, which a rename has done already.
   const auto mode = spares_.empty() ? Disk::OpenMode::kCreateIfMissing : Disk::OpenMode::kExisting;
   if (!spares_.empty()) {
-    const auto preferred =
-        std::ranges::find(spares_, policy, [this](SegmentNumber spare) { return segments_.at(spare).policy; });
-    const SegmentNumber spare = preferred == spares_.end() ? *spares_.begin() : *preferred;
+    // A spare keeps its cached pages. Large writes leave large folios, each of which a small write dirties as a whole.
+    const SegmentNumber spare = std::ranges::min(spares_, {}, [&](SegmentNumber candidate) {
+      const Segment& segment = segments_.at(candidate);
+      const bool is_alike = segment.policy == policy && segment.has_large_writes == has_large_writes;
+      return std::pair(!is_alike, segment.policy == CachePolicy::kCached);
+    });
     const std::string spare_path = GetPath(spare, segments_.at(spare).salt);
     Forget(spare);
     ROWAN_CO_RETURN_IF_ERROR(co_await runtime_.disk().Rename(spare_path, GetPath(number, salt)));
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await Add(number, salt, mode));
   segments_.at(number).policy = policy;
+  segments_.at(number).has_large_writes = has_large_writes;
   co_return number;
 }
 

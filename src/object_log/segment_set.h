@@ -21,6 +21,7 @@ struct Segment {
   uint64_t size = 0;
   // How this process wrote it.
   CachePolicy policy = CachePolicy::kCached;
+  bool has_large_writes = false;
 };
 
 class SegmentSet {
@@ -30,8 +31,8 @@ class SegmentSet {
   // Lists the directory. Returns kNotSupported for an unknown format version.
   Task<Status> Load();
   Task<Result<std::shared_ptr<File>>> Open(SegmentNumber number);
-  // Recycles a spare if there is one, preferably of `policy`, which keeps its cached pages. Calls must not overlap.
-  Task<Result<SegmentNumber>> Create(CachePolicy policy);
+  // Recycles a spare if there is one, preferably one that was written alike. Calls must not overlap.
+  Task<Result<SegmentNumber>> Create(CachePolicy policy, bool has_large_writes);
   Task<Status> Remove(SegmentNumber number);
 
   void SetSize(SegmentNumber number, uint64_t size);

@@ -5,6 +5,9 @@
 namespace rowan::volume {
 namespace {
 
+// A write drops the older ones from the cache.
+constexpr size_t kMaxRecentVersionCount = 4;
+
 RecordKey GetRecordKey(const CacheEntry& record) { return KeyReader::SkipVolumePrefix(record.key).ReadRecordKey(); }
 
 }  // namespace
@@ -14,6 +17,16 @@ ChunkVersion ChunkVersion::Decode(WriteBehindStore& store, std::string_view stor
   const StampedValue value = SplitStamp(store, stored_value);
   return {reader.ReadRecordKey(), value.stamp, Version(reader.ReadInteger()),
           DecodeStored<Chunk>(store, value.payload)};
+}
+
+size_t ChunkHistory::RecentVersions::CountVersionsAfter(Version stamp) const {
+  return versions.end() - std::ranges::upper_bound(versions, stamp, {}, &ChunkVersion::end_stamp);
+}
+
+size_t ChunkHistory::RecentVersions::EstimateHeapBytes() const {
+  size_t byte_count = 0;
+  for (const ChunkVersion& version : versions) byte_count += sizeof(version) + version.chunk.EstimateHeapBytes();
+  return byte_count;
 }
 
 int64_t ChunkHistory::Neighbors::CountOwnBytes(const ChunkExtent& extent) const {
@@ -30,10 +43,16 @@ void ChunkHistory::RetainVersion(const Cached<Chunk>& live) {
     return;
   }
   // The history table gets this version only when the caller saves the next one.
-  Cached<Chunk>& predecessor = cache_.Load<Chunk>(MakeKey(VolumeTable::kPredecessors, GetRecordKey(live)),
-                                                  [] { return std::optional<std::string>(); });
-  predecessor.value = live.value;
-  cache_.UpdateCharge(predecessor);
+  Cached<RecentVersions>& recent = LoadRecentVersions(GetRecordKey(live));
+  std::vector<ChunkVersion>& versions = recent->versions;
+  versions.push_back({GetRecordKey(live), live.stamp, history_.stamp(), live.value});
+  recent->base_stamp = std::min(recent->base_stamp, live.stamp);
+  if (versions.size() > kMaxRecentVersionCount) {
+    const auto first_kept = versions.end() - kMaxRecentVersionCount;
+    recent->base_stamp = first_kept[-1].end_stamp;
+    versions.erase(versions.begin(), first_kept);
+  }
+  cache_.UpdateCharge(recent);
 }
 
 void ChunkHistory::CountRemoval(const Cached<Chunk>& live, const ChunkExtent& extent) {
@@ -68,19 +87,25 @@ const Chunk* ChunkHistory::FindPredecessor(const Cached<Chunk>& live, const Obje
     return nullptr;
   }
   const RecordKey key = GetRecordKey(live);
-  const auto read_value = [&] { return ReadPrevious(key, live.exists() ? live.stamp : history_.stamp()); };
-  return &cache_.Load<Chunk>(MakeKey(VolumeTable::kPredecessors, key), read_value).value;
+  std::span<const ChunkVersion> versions = LoadRecentVersions(key)->versions;
+  // The store has no reverse scan. If the preceding snapshot sees a version, the earlier ones need not be read.
+  if (versions.empty()) {
+    versions = LoadVersionsAfter(key, history_.FindSnapshotBefore(live.exists() ? live.stamp : history_.stamp()));
+  }
+  if (versions.empty()) versions = LoadVersionsAfter(key, Version());
+  return !versions.empty() && history_.SharesReferences(versions.back().end_stamp) ? &versions.back().chunk : nullptr;
 }
 
 void ChunkHistory::CountDeletion(const ChunkVersion& version, bool is_dry_run) {
+  const RecordKey& key = version.key;
   Chunk previous;
   Chunk next;
   if (history_.SharesReferences(version.end_stamp)) {
-    if (const std::optional<std::string> value = ReadPrevious(version.key, version.stamp)) {
-      previous = DecodeStored<Chunk>(cache_.store(), SplitStamp(cache_.store(), *value).payload);
-    }
-    const std::vector<ChunkVersion> later = ListVersionsAfter(version.key, version.end_stamp, /*max_count=*/1);
-    next = later.empty() ? cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, version.key)).value : later.front().chunk;
+    std::vector<ChunkVersion> earlier = ReadVersions(key, history_.FindSnapshotBefore(version.stamp), version.stamp);
+    if (earlier.empty()) earlier = ReadVersions(key, Version(), history_.FindSnapshotBefore(version.stamp));
+    if (!earlier.empty() && history_.SharesReferences(earlier.back().end_stamp)) previous = earlier.back().chunk;
+    const std::vector<ChunkVersion> later = ReadVersions(key, version.end_stamp, kMaxEndStamp, /*max_count=*/1);
+    next = later.empty() ? cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, key)).value : later.front().chunk;
   }
   const auto change_count = [&](const ChunkExtent& extent, int64_t byte_count) {
     if (!is_dry_run) return ChangeCount(extent, byte_count);
@@ -90,7 +115,10 @@ void ChunkHistory::CountDeletion(const ChunkVersion& version, bool is_dry_run) {
     change_count(extent, -Neighbors{&previous, &next}.CountOwnBytes(extent));
   }
   for (const ChunkExtent& extent : previous.extents) change_count(extent, -int64_t{next.CountSharedBytes(extent)});
-  if (!is_dry_run) cache_.Invalidate(MakeKey(VolumeTable::kPredecessors, version.key));
+  if (is_dry_run || cache_.Peek<RecentVersions>(MakeKey(VolumeTable::kRecentVersions, key)) == nullptr) return;
+  Cached<RecentVersions>& recent = LoadRecentVersions(key);
+  std::erase_if(recent->versions, [&](const ChunkVersion& other) { return other.end_stamp == version.end_stamp; });
+  cache_.UpdateCharge(recent);
 }
 
 bool ChunkHistory::Relocate(InodeId inode, std::span<const ExtentCopy> copies, uint32_t object_size, bool is_dry_run) {
@@ -109,7 +137,7 @@ bool ChunkHistory::Relocate(InodeId inode, std::span<const ExtentCopy> copies, u
   bool has_changed = false;
   for (const auto& [index, chunk_copies] : copies_by_chunk) {
     const RecordKey key{RecordKind::kChunk, inode, index};
-    std::vector<ChunkVersion> versions = ListVersionsAfter(key, min_stamp);
+    const std::span<ChunkVersion> versions = LoadVersionsAfter(key, min_stamp);
     const Chunk& live = cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, key)).value;
     if (is_dry_run) continue;
     Neighbors neighbors;
@@ -147,35 +175,46 @@ bool ChunkHistory::RelocateVersion(ChunkVersion& version, Neighbors neighbors, s
   // Chunk::version stays, because a ChunkRemoval in a snapshot's inode may cover this chunk.
   cache_.store().Put(MakeKey(VolumeTable::kHistory, version.key, version.end_stamp),
                      EncodeToString(version.stamp) + EncodeToString(version.chunk));
-  cache_.Invalidate(MakeKey(VolumeTable::kPredecessors, version.key));
   for (const Version snapshot : history_.ListSnapshotsIn(version.stamp, version.end_stamp)) {
     cache_.Invalidate(MakeKey(VolumeTable::kSnapshotReads, version.key, snapshot));
   }
   return true;
 }
 
-std::optional<std::string> ChunkHistory::ReadPrevious(const RecordKey& key, Version max_end_stamp) {
-  std::optional<std::string> value;
-  Version end_stamp;
-  // The store has no reverse scan. If the preceding snapshot sees a version, the earlier ones need not be read.
-  const Version middle = history_.FindSnapshotBefore(max_end_stamp) + 1;
-  for (const auto& [begin, end] : {std::pair(middle, max_end_stamp + 1), std::pair(Version(1), middle)}) {
-    if (value) break;
-    cache_.store().Scan(MakeKey(VolumeTable::kHistory, key, begin), MakeKey(VolumeTable::kHistory, key, end),
-                        [&](std::string_view stored_key, std::string_view stored_value) {
-                          KeyReader reader = KeyReader::SkipVolumePrefix(stored_key);
-                          reader.ReadRecordKey();
-                          end_stamp = Version(reader.ReadInteger());
-                          value = stored_value;
-                          return true;
-                        });
-  }
-  return history_.SharesReferences(end_stamp) ? value : std::nullopt;
+std::optional<std::span<const ChunkVersion>> ChunkHistory::PeekVersionsAfter(const RecordKey& key,
+                                                                             Version stamp) const {
+  const auto* recent = cache_.Peek<RecentVersions>(MakeKey(VolumeTable::kRecentVersions, key));
+  if (recent == nullptr || recent->base_stamp > stamp) return std::nullopt;
+  return std::span(recent->versions).last(recent->CountVersionsAfter(stamp));
 }
 
-std::vector<ChunkVersion> ChunkHistory::ListVersionsAfter(const RecordKey& key, Version stamp, size_t max_count) {
+Cached<ChunkHistory::RecentVersions>& ChunkHistory::LoadRecentVersions(const RecordKey& key) {
+  return cache_.FindOrInsert<RecentVersions>(MakeKey(VolumeTable::kRecentVersions, key));
+}
+
+std::span<ChunkVersion> ChunkHistory::LoadVersionsAfter(const RecordKey& key, Version stamp) {
+  Cached<RecentVersions>& recent = LoadRecentVersions(key);
+  if (recent->base_stamp > stamp) {
+    std::vector<ChunkVersion> versions = ReadVersions(key, stamp, recent->base_stamp);
+    if (cache_.store().HasMissed()) return {};
+    std::ranges::move(recent->versions, std::back_inserter(versions));
+    recent.value = {stamp, std::move(versions)};
+    cache_.UpdateCharge(recent);
+  }
+  return std::span(recent->versions).last(recent->CountVersionsAfter(stamp));
+}
+
+std::vector<ChunkVersion> ChunkHistory::ReadVersions(const RecordKey& key, Version stamp, Version max_end_stamp,
+                                                     size_t max_count) {
   std::vector<ChunkVersion> versions;
-  cache_.store().Scan(MakeKey(VolumeTable::kHistory, key, stamp + 1), MakeKey(VolumeTable::kHistory, key, kMaxInteger),
+  if (const auto cached_versions = PeekVersionsAfter(key, stamp)) {
+    for (const ChunkVersion& version : *cached_versions) {
+      if (version.end_stamp <= max_end_stamp && versions.size() < max_count) versions.push_back(version);
+    }
+    return versions;
+  }
+  cache_.store().Scan(MakeKey(VolumeTable::kHistory, key, stamp + 1),
+                      MakeKey(VolumeTable::kHistory, key, max_end_stamp + 1),
                       [&](std::string_view stored_key, std::string_view stored_value) {
                         versions.push_back(ChunkVersion::Decode(cache_.store(), stored_key, stored_value));
                         return versions.size() < max_count;

@@ -49,7 +49,24 @@ class ChunkHistory {
   // of the file `inode`. Returns false if there was none. A dry run only reads the records.
   bool Relocate(InodeId inode, std::span<const ExtentCopy> copies, uint32_t object_size, bool is_dry_run = false);
 
+  // Returns the versions of `key` whose end stamp exceeds `stamp`, or nullopt if that would need the store.
+  std::optional<std::span<const ChunkVersion>> PeekVersionsAfter(const RecordKey& key, Version stamp) const;
+
  private:
+  static constexpr Version kMaxEndStamp{kMaxInteger - 1};
+
+  // A cached copy of all history records of one chunk whose end stamp exceeds `base_stamp`, the oldest first. Without
+  // it, each commit after a snapshot's deletion or a relocation waited for the disk (journal/snapshot-compaction.md).
+  struct RecentVersions {
+    static constexpr bool kIsCacheOnly = true;
+
+    size_t CountVersionsAfter(Version stamp) const;
+    size_t EstimateHeapBytes() const;
+
+    Version base_stamp = kMaxEndStamp;
+    std::vector<ChunkVersion> versions;
+  };
+
   // The versions with which one version shares references. Either may be null.
   struct Neighbors {
     // The references that `extent` adds between the two. It is negative if the extent joins two runs.
@@ -65,11 +82,12 @@ class ChunkHistory {
   }
   // Returns the version that precedes `live`, or null if it cannot share a byte of `object` with it.
   const Chunk* FindPredecessor(const Cached<Chunk>& live, const ObjectId& object);
-  // Returns the stamped value of the last version of `key` whose end stamp is at most `max_end_stamp`, if that
-  // version shares references.
-  std::optional<std::string> ReadPrevious(const RecordKey& key, Version max_end_stamp);
-  // Returns the first `max_count` versions of `key` whose end stamp exceeds `stamp`.
-  std::vector<ChunkVersion> ListVersionsAfter(const RecordKey& key, Version stamp, size_t max_count = SIZE_MAX);
+  Cached<RecentVersions>& LoadRecentVersions(const RecordKey& key);
+  // Returns the cached versions of `key` whose end stamp exceeds `stamp`, after reading those that are missing.
+  std::span<ChunkVersion> LoadVersionsAfter(const RecordKey& key, Version stamp);
+  // Reads the first `max_count` versions of `key` whose end stamp is in (stamp, max_end_stamp].
+  std::vector<ChunkVersion> ReadVersions(const RecordKey& key, Version stamp, Version max_end_stamp,
+                                         size_t max_count = SIZE_MAX);
   // Adds `byte_count`, which may be negative, to the count of the object of `extent`.
   void ChangeCount(const ChunkExtent& extent, int64_t byte_count, uint32_t object_size = 0);
   // Returns false if `version` has no byte of the originals.

@@ -48,7 +48,7 @@ enum class VolumeTable : char {
   kDeletedSnapshots = 't',  // Name.
   kUnfinishedFiles = 'u',   // Inode, session.
   kQueuedChanges = 'w',     // Inode, index of a BufferedChange.
-  kPredecessors = 'x',      // RecordKey. Only in RecordCache.
+  kRecentVersions = 'x',    // RecordKey. Only in RecordCache.
   kSnapshotReads = 'y',     // RecordKey, snapshot. Only in RecordCache.
   kUnlinkedInodes = 'z',    // Version of the unlink.
 };

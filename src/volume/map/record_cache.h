@@ -45,7 +45,9 @@ class Cached final : public CacheEntry {
   T value{};
 
  private:
-  void EncodePayload(Encoder& encoder) const override { EncodeValue(encoder, value); }
+  void EncodePayload(Encoder& encoder) const override {
+    if constexpr (!requires { T::kIsCacheOnly; }) EncodeValue(encoder, value);
+  }
   size_t EstimateBytes() const override {
     if constexpr (requires { value.EstimateHeapBytes(); }) return sizeof(*this) + value.EstimateHeapBytes();
     return sizeof(*this);
@@ -61,10 +63,7 @@ class RecordCache {
   // On a miss, `read_value` returns the stamped value as std::optional<std::string>. A key always has the same T.
   template <typename T, typename Reader>
   Cached<T>& Load(const Key& key, Reader read_value) {
-    if (const auto found = index_.find(key.view()); found != index_.end()) {
-      (*found)->was_used_ = true;
-      return static_cast<Cached<T>&>(**found);
-    }
+    if (CacheEntry* entry = Find(key)) return static_cast<Cached<T>&>(*entry);
     auto entry = std::make_unique<Cached<T>>();
     entry->key = key;
     if (const std::optional<std::string> value = read_value()) {
@@ -78,6 +77,14 @@ class RecordCache {
   template <typename T>
   Cached<T>& Load(const Key& key) {
     return Load<T>(key, [&] { return store_.Get(key); });
+  }
+  // For a T that has `kIsCacheOnly`, and so no stored form. A miss inserts T().
+  template <typename T>
+  Cached<T>& FindOrInsert(const Key& key) {
+    if (CacheEntry* entry = Find(key)) return static_cast<Cached<T>&>(*entry);
+    auto entry = std::make_unique<Cached<T>>();
+    entry->key = key;
+    return static_cast<Cached<T>&>(Insert(std::move(entry)));
   }
   // Null on a miss. For scans, which must not displace other entries.
   template <typename T>
@@ -134,6 +141,12 @@ class RecordCache {
     bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
   };
 
+  CacheEntry* Find(const Key& key) {
+    const auto found = index_.find(key.view());
+    if (found == index_.end()) return nullptr;
+    (*found)->was_used_ = true;
+    return *found;
+  }
   CacheEntry& Insert(std::unique_ptr<CacheEntry> entry);
   void AdvanceClock();
 

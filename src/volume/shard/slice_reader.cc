@@ -32,13 +32,33 @@ std::map<RecordKey, SliceRecords> ListCachedSlices(LiveVolume& volume, const Rec
   return slices;
 }
 
+// Adds the versions that snapshots see to the result of ListCachedSlices. Returns false, and adds none, unless the
+// cache has them all.
+bool AddCachedVersions(LiveVolume& volume, std::map<RecordKey, SliceRecords>& slices) {
+  const Version oldest_snapshot = volume.header.map.history.snapshots.begin()->first;
+  std::map<RecordKey, SliceRecords> complete_slices = slices;
+  for (auto& [slice_key, records] : complete_slices) {
+    for (const uint64_t index : records.live_indexes) {
+      if (volume.map.Load<Chunk>(slice_key.inode, index).stamp <= oldest_snapshot) continue;
+      const auto versions =
+          volume.map.chunk_history().PeekVersionsAfter({slice_key.kind, slice_key.inode, index}, oldest_snapshot);
+      if (!versions) return false;
+      std::ranges::copy(*versions, std::back_inserter(records.versions));
+    }
+  }
+  slices = std::move(complete_slices);
+  return true;
+}
+
 // Lists the first slices of [begin, end) by their first chunk, and lowers `end` to the end of the listed range.
 std::map<RecordKey, SliceRecords> ListSliceRecords(LiveVolume& volume, const RecordKey& begin, RecordKey& end,
                                                    bool reads_history) {
   // Each checkpoint rewrites the chunks of a busy file, so a scan of them would wait for the disk.
   std::map<RecordKey, SliceRecords> slices = ListCachedSlices(volume, begin, end);
+  const bool is_cached = !slices.empty();
+  if (is_cached && reads_history && AddCachedVersions(volume, slices)) return slices;
   for (const VolumeTable table : {VolumeTable::kLive, VolumeTable::kHistory}) {
-    if (table == VolumeTable::kLive ? !slices.empty() : !reads_history) continue;
+    if (table == VolumeTable::kLive ? is_cached : !reads_history) continue;
     size_t record_count = 0;
     RecordKey slice_key;
     const auto add_record = [&](std::string_view stored_key, std::string_view value) {

@@ -225,6 +225,22 @@ TEST_F(CompactionTest, StreamedFileInASnapshotIsDefragmentedWithoutExtraSpace) {
   EXPECT_EQ(GetStoredBytes(), kSize);
 }
 
+TEST_F(CompactionTest, PreloadOfASnapshotDeletionReadsNoMoreThanItsCommand) {
+  constexpr uint64_t kSize = 128 * kMiB;
+  OverwriteAtRandom(kSize, 2000);
+  CreateSnapshot("first");
+  Fill(kSize);
+  DeleteSnapshot("first");
+  const auto count_reads = [&](auto function) {
+    Reopen();
+    disk.read_count = 0;
+    function();
+    return disk.read_count;
+  };
+  const size_t preload_read_count = count_reads([&] { state->garbage().TouchReclaimableRecords(); });
+  EXPECT_LE(preload_read_count, count_reads([&] { ASSERT_TRUE(Apply(ReclaimRecords()).ok()); }));
+}
+
 TEST_F(CompactionTest, RelocationBetweenMirrorRoundsSendsNoData) {
   Fill(kMiB);
   Write(file_, 0, kMiB / 2);

@@ -519,6 +519,7 @@ TEST_P(RandomModelTest, RevertsAndMirrorsMatchTheModel) {
 TEST_P(RandomModelTest, CompactionOfSnapshotsAfterAnUpgradeMatchesTheModel) {
   for (int step = 0; step < 1000 && !HasFailure(); ++step) {
     SCOPED_TRACE(fmt::format("step {}", step));
+    if (step == 500) shard_.options.cache_bytes = 16 * kMiB;  // From its next restart on, the shard caches history.
     shard_.feature_version = step < 150 ? kFeatureVersion2 : kFeatureVersion3;
     const uint64_t choice = DrawBelow(100);
     if (choice < 2 && !pins_.empty()) {
@@ -528,6 +529,9 @@ TEST_P(RandomModelTest, CompactionOfSnapshotsAfterAnUpgradeMatchesTheModel) {
     }
   }
   EXPECT_GT(moved_snapshot_unit_count_, 0u);
+  shard_.Reopen();
+  follower_.Reopen();
+  EXPECT_TRUE(shard_.disk.values == follower_.disk.values);
   CheckAllViews();
   CheckShardLeaksNothing();
 }
