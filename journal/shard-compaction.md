@@ -78,7 +78,8 @@ The targets of 90% and of 5 bytes per byte are missed, and the limit is space. T
 snapshot keeps the garbage that exists when it is taken. In the model with 2+2, the three versions need 7.6 volumes at 1.9 bytes of
 compaction per byte, and 9.1 at 1.0. New objects may take 8.6. So the stores run at over 90%, where they pace puts and their own compaction
 doubles the bytes. The roofline of this design is about 3 + 1.3 bytes per byte before log compaction and metadata.
-Three versions without garbage would take about 4 volumes. Reaching that needs forwards per range, a new format, and was not built.
+Three versions without garbage would take about 4 volumes. [snapshot-compaction.md](snapshot-compaction.md) reaches that, and the rules of
+this section now apply only to frozen snapshots.
 
 ### Streams
 

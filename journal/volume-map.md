@@ -80,7 +80,7 @@ Beyond the cache, single runs:
 So 150k writes/s holds while the written chunks fit the cache (2.2 KiB per fully fragmented chunk, or about 14 GiB of
 volume by calculation), and is missed for uniform writes beyond it. The first write to a fragmented chunk after a
 snapshot adds a reference for each of its extents, which is the likely cost of the last row. Moving the references with
-the chunk, and counting only differences between versions, would avoid that.
+the chunk, and counting only differences between versions, avoids that ([snapshot-compaction.md](snapshot-compaction.md)).
 
 ## Wrong guesses and failures
 

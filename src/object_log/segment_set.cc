@@ -68,7 +68,9 @@ Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy, bool has_larg
       const bool is_alike = segment.policy == policy && segment.has_large_writes == has_large_writes;
       return std::pair(!is_alike, segment.policy == CachePolicy::kCached);
     });
-    const std::string spare_path = GetPath(spare, segments_.at(spare).salt);
+    const Segment& recycled = segments_.at(spare);
+    has_large_writes |= recycled.policy == CachePolicy::kCached && recycled.has_large_writes;
+    const std::string spare_path = GetPath(spare, recycled.salt);
     Forget(spare);
     ROWAN_CO_RETURN_IF_ERROR(co_await runtime_.disk().Rename(spare_path, GetPath(number, salt)));
   }

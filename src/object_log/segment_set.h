@@ -21,7 +21,7 @@ struct Segment {
   uint64_t size = 0;
   // How this process wrote it.
   CachePolicy policy = CachePolicy::kCached;
-  bool has_large_writes = false;
+  bool has_large_writes = false;  // Also if its cached pages are from such writes before it was recycled.
 };
 
 class SegmentSet {
