@@ -13,6 +13,10 @@ constexpr size_t kMaxGuessCount = 256;
 // A site's rate or window is outdated after this long.
 constexpr Duration kMaxGuessDelay = 2s;
 constexpr Duration kOutdatedSourceDelay = 1min;
+// A site's retry delay grows with the number of its guessing hosts, and their rates shrink.
+constexpr Duration kMaxUncontendedRetryDelay = 40ms;
+constexpr uint64_t kMinUncontendedRate = 8 * kMiB;
+constexpr Duration kUncontendedDuration = 10s;
 
 }  // namespace
 
@@ -103,6 +107,9 @@ Task<Result<BufferList>> PrefetchSources::CallPrefetch(Address address, Prefetch
     co_return data;
   }
   ROWAN_CO_RETURN_IF_ERROR(response);
+  const bool is_uncontended = response->retry_delay <= kMaxUncontendedRetryDelay &&
+                              (response->bytes_per_second == 0 || response->bytes_per_second >= kMinUncontendedRate);
+  few_competitors_end_time_ = is_uncontended ? runtime_.Now() + kUncontendedDuration : TimePoint::min();
   if (response->retry_delay > Duration::zero()) {
     const Duration delay = std::min(response->retry_delay, kMaxGuessDelay);
     // The jitter separates hosts that have started together.

@@ -19,6 +19,8 @@ class PrefetchSources {
   TimePoint GetGuessTime();
   // Whether no site has admitted a guess since one was refused, a short time ago.
   bool AreSitesBusy() const { return runtime_.Now() < busy_end_time_; }
+  // Whether the latest reply, a short time ago, has shown that few hosts compete for the spare capacity.
+  bool HasFewCompetitors() const { return runtime_.Now() < few_competitors_end_time_; }
 
   // Both make one attempt, and return all of `request.range` or an error. The caller must run the task.
   // For data that may never be read. kOverloaded if the site has no spare capacity.
@@ -51,6 +53,7 @@ class PrefetchSources {
   Runtime& runtime_ = sites_.runtime();
   std::map<Address, Source> sources_;
   TimePoint busy_end_time_ = TimePoint::min();
+  TimePoint few_competitors_end_time_ = TimePoint::min();
 };
 
 }  // namespace rowan

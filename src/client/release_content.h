@@ -96,7 +96,10 @@ class ReleaseContent {
   Task<Result<BufferList>> ReadFromGroupOrSite(ReleasedFile file, ByteRange range);
   Task<Result<BufferList>> ReadFromServer(ReleasedFile file, ByteRange range);
   void AddCredit(uint64_t bytes);
-  TimePoint GetSaturationEndTime() const { return overflow_ ? overflow_->saturation_end_time() : TimePoint::min(); }
+  // With few competitors, the queue that sends reads to gateways is mostly that of this host's own guesses.
+  TimePoint GetSaturationEndTime() const {
+    return overflow_ && !sources_.HasFewCompetitors() ? overflow_->saturation_end_time() : TimePoint::min();
+  }
   TimePoint GetGuessTime() { return std::max(sources_.GetGuessTime(), GetSaturationEndTime()); }
 
   size_t GetWindowLimit(PrefetchKind kind) const;

@@ -85,6 +85,24 @@ TEST_F(PrefetchSourcesTest, RefusalDelaysGuessesAndResetsTheWindow) {
   EXPECT_EQ(read_count_, 0U);
 }
 
+TEST_F(PrefetchSourcesTest, LowRateOrLongRetryDelayShowsManyCompetitors) {
+  StartSite(kLatestFeatureVersion);
+  EXPECT_FALSE(sources_.HasFewCompetitors());
+  const auto has_few_competitors_after = [&](uint64_t bytes_per_second, Duration retry_delay) {
+    bytes_per_second_ = bytes_per_second;
+    retry_delay_ = retry_delay;
+    std::ignore = simulator_.Run(StartGuess());
+    return sources_.HasFewCompetitors();
+  };
+  EXPECT_TRUE(has_few_competitors_after(0, 0s));
+  EXPECT_FALSE(has_few_competitors_after(kMiB, 0s));
+  EXPECT_TRUE(has_few_competitors_after(50 * kMiB, 0s));
+  EXPECT_FALSE(has_few_competitors_after(0, 800ms));
+  EXPECT_TRUE(has_few_competitors_after(0, 30ms));
+  simulator_.RunFor(11s);
+  EXPECT_FALSE(sources_.HasFewCompetitors());
+}
+
 TEST_F(PrefetchSourcesTest, GuessesAreReadsOnASiteOfThePreviousRelease) {
   StartSite(kFeatureVersion2);
   for (int index = 0; index < 3; ++index) {
