@@ -56,7 +56,7 @@ def mounts(shots_cluster):
 def destroy_cluster(cluster):
     crashes = cluster.find_crashes()
     cluster.destroy()
-    assert not crashes
+    assert not crashes, "\n".join(crashes)
 
 
 @pytest.hookimpl(trylast=True)

@@ -1,6 +1,7 @@
 """A local cluster with its mounts and NBD servers, all below one directory."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -18,6 +19,7 @@ from harness.processes import (ROWAN_BINARY, find_pid_file_owner, find_rowan_pro
                                wait_until)
 
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|SIG[A-Z]+ received", re.IGNORECASE)
+CRASH_REPORT_LINE_COUNT = 150
 
 
 @dataclass
@@ -235,9 +237,12 @@ class Cluster:
         return {path.parent.name: path.read_text(errors="replace").splitlines() for path in paths if path.exists()}
 
     def find_crashes(self) -> list[str]:
-        """Returns the log lines that report a failed check, a fatal signal or a sanitizer finding."""
-        logs = self.read_logs()
-        return [f"{name}: {line}" for name, lines in logs.items() for line in lines if CRASH_PATTERN.search(line)]
+        """Returns each log's first failed check, fatal signal or sanitizer finding, with the stack traces after it."""
+        reports = []
+        for name, lines in self.read_logs().items():
+            if report_lines := list(itertools.dropwhile(lambda line: not CRASH_PATTERN.search(line), lines)):
+                reports.append(f"{name}: " + "\n".join(report_lines[:CRASH_REPORT_LINE_COUNT]))
+        return reports
 
     def destroy(self) -> None:
         """Kills every process, detaches every mount and deletes all files."""
