@@ -1,6 +1,7 @@
 #include "runtime/posix/tls_context.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <sys/stat.h>
 
 #include "base/log.h"
@@ -30,6 +31,16 @@ Status DescribeLoadError(std::string_view description, const std::string& path) 
   return TakeOpenSslError(ErrorCode::kInvalidArgument, fmt::format("cannot load {} {:?}", description, path));
 }
 
+// Otherwise the first handshake does it, and publishes the result to other threads with an atomic flag that
+// ThreadSanitizer cannot see in the uninstrumented library.
+void DecodeCaExtensions(SSL_CTX* context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index));
+    if (certificate != nullptr) X509_get_extension_flags(certificate);
+  }
+}
+
 Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, LoadAesGcmProvider(), TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
@@ -45,6 +56,7 @@ Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   if (SSL_CTX_load_verify_file(context, files.ca_certificate.c_str()) != 1) {
     return DescribeLoadError("CA certificate", files.ca_certificate);
   }
+  DecodeCaExtensions(context);
   if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
     return DescribeLoadError("certificate", files.certificate);
   }
