@@ -37,7 +37,7 @@ def run_load(cluster: Cluster, *options: object) -> Any:
     result = cluster.run("--json", "bench", "load", *options, check=False, timeout=600)
     if not result.stdout:
         raise RuntimeError(f"`rowan bench load` failed: {result.stderr}")
-    return json.loads(result.stdout)
+    return {**json.loads(result.stdout), "departure_count": result.stderr.count(" leaving ")}
 
 
 def get_rate(report: Any) -> int:
@@ -73,7 +73,8 @@ def measure_overload(arguments: argparse.Namespace) -> Iterator[str]:
         for factor in (2, 10):
             light = executor.submit(run_load, cluster, duration, *LIGHT_HOST)
             report = run_load(cluster, duration, *heavy, f"--rate={factor * rate}")
-            yield f"{factor}x: {get_rate(report) / rate:.0%} of the sustained rate, {format_report(report)}"
+            yield (f"{factor}x: {get_rate(report) / rate:.0%} of the sustained rate, {format_report(report)}, "
+                   f"{report['departure_count']} sessions left a slow gateway")
             yield f"light host, {factor}x: {format_report(light.result())}"
 
 
