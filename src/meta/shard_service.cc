@@ -28,6 +28,7 @@ std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutat
     const Result<Answer> child = state.queries().AnswerQuery({.view = {volume}, .query = lookup}).answer;
     return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
   };
+  state.queries().PrefetchNames(mutations);
   std::vector<LeaseKey> keys;
   for (const Mutation& mutation : mutations) AppendChangedKeys(mutation, find_child, keys);
   return keys;

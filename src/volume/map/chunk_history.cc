@@ -78,7 +78,8 @@ void ChunkHistory::CountReplacement(const Cached<Chunk>& live, const Chunk& repl
 
 void ChunkHistory::TouchReference(const Cached<Chunk>& live, const ObjectId& object) {
   objects_.Load(object);
-  FindPredecessor(live, object);
+  // RetainVersion makes a covered chunk its own predecessor, without a scan of the history.
+  if (!history_.IsCovered(live.stamp)) FindPredecessor(live, object);
 }
 
 const Chunk* ChunkHistory::FindPredecessor(const Cached<Chunk>& live, const ObjectId& object) {

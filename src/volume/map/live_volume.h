@@ -99,12 +99,12 @@ struct LiveVolume {
     return &inode;
   }
   // Also updates its allocated bytes and the volume's usage. Releases the allowance of a lease that has ended.
-  void SaveInode(Cached<Inode>& inode) {
+  void SaveInode(Cached<Inode>& inode, std::optional<std::string> old_value = std::nullopt) {
     const uint64_t allocated_bytes = std::min(inode->mapped_bytes - inode->removed_bytes, inode->attributes.size);
     AddUsedBytes(inode.value, allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes));
     SetUnchargedBytes(inode.value, IsLinked(&inode.value) ? 0 : std::min(inode->uncharged_bytes, allocated_bytes));
     if (inode->has_allowance) ReleaseEndedAllowance(inode.value);
-    map.Save(inode);
+    map.Save(inode, std::move(old_value));
   }
   // The caller must then save `inode`.
   void SetUnchargedBytes(Inode& inode, uint64_t byte_count) {

@@ -101,6 +101,10 @@ size_t TouchFile(LiveVolume& volume, InodeId id, size_t budget) {
   if (file.mapped_bytes == 0) {
     return work_count;
   }
+  // A scan seeks in every table of the store, whereas a point read is usually cached.
+  if (file.removals.empty() && file.attributes.size <= kChunkBytes) {
+    return work_count + TouchObjects(volume, volume.map.Load<Chunk>(id, 0));
+  }
   const uint64_t first_index = file.removals.empty() ? 0 : file.removals.front().first_index;
   const RecordPage page = volume.map.history().List({RecordKind::kChunk, id, first_index},
                                                     {RecordKind::kChunk, id, kMaxInteger}, Version(), budget);

@@ -84,13 +84,14 @@ void SetLinkTarget(const OperationContext& context, const Link& link, Cached<Ino
   Inode& directory = link.directory->value;
   directory.entry_count -= link.target != nullptr;
   directory.attributes.link_count -= link.IsDirectory();
+  std::optional<std::string> old_entry = context.volume.map.CopyIfCovered(*link.entry);
   if (target == nullptr) {
-    context.volume.map.Delete(*link.entry, context.volume.map.CopyIfCovered(*link.entry));
+    context.volume.map.Delete(*link.entry, std::move(old_entry));
   } else {
     ++directory.entry_count;
     directory.attributes.link_count += target->value.IsDirectory();
     link.entry->value = {std::string(link.name), target->value.id()};
-    context.volume.map.Save(*link.entry);
+    context.volume.map.Save(*link.entry, std::move(old_entry));
     target->value.parent = directory.id();
     target->value.name = link.name;
     context.SaveChanged(*target);
@@ -99,6 +100,7 @@ void SetLinkTarget(const OperationContext& context, const Link& link, Cached<Ino
 }
 
 void DropLink(const OperationContext& context, Cached<Inode>& inode) {
+  std::optional<std::string> old_inode = context.volume.map.CopyIfCovered(inode);
   uint32_t& link_count = inode->attributes.link_count;
   link_count = inode->IsDirectory() ? 0 : link_count - 1;
   if (link_count == 0) {
@@ -109,7 +111,7 @@ void DropLink(const OperationContext& context, Cached<Inode>& inode) {
       context.volume.SetUnchargedBytes(inode.value, inode->attributes.allocated_bytes);
     }
   }
-  context.SaveChanged(inode);
+  context.SaveChanged(inode, std::move(old_inode));
 }
 
 Status ValidateCreation(const CreateInode& operation) {

@@ -9,10 +9,10 @@ namespace rowan::volume {
 
 struct OperationContext {
   // Saves an inode after a change to its attributes, links or xattrs.
-  void SaveChanged(Cached<Inode>& inode) const {
+  void SaveChanged(Cached<Inode>& inode, std::optional<std::string> old_value = std::nullopt) const {
     inode->attributes.change_time = time;
     inode->attributes.content_version = volume.header.version;
-    volume.SaveInode(inode);
+    volume.SaveInode(inode, std::move(old_value));
   }
   // Saves an inode after a change to its data or entries.
   void SaveModified(Cached<Inode>& inode) const {

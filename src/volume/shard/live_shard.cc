@@ -95,12 +95,4 @@ void LiveShard::FlushCaches() {
   }
 }
 
-void LiveShard::PrefetchWrites(std::span<const Mutation> mutations) {
-  for (const Mutation& mutation : mutations) {
-    const auto* write = std::get_if<WriteData>(&mutation.operation);
-    if (write != nullptr) prefetcher.Add(mutation.volume, write->inode, write->offset);
-  }
-  prefetcher.Prefetch(/*includes_objects=*/true);
-}
-
 }  // namespace rowan::volume

@@ -1,8 +1,8 @@
 // The state of one shard that stays in memory, and its set of volumes. The parts of ShardState share it.
 #pragma once
 
-#include "volume/map/chunk_prefetcher.h"
 #include "volume/map/map_options.h"
+#include "volume/map/record_prefetcher.h"
 #include "volume/shard/compaction_scanner.h"
 #include "volume/shard/object_lifecycle.h"
 #include "volume/shard/periodic_scanner.h"
@@ -32,7 +32,6 @@ struct LiveShard {
   Result<LiveVolume*> FindVolumeForUpdate(VolumeId id);
   // Returns the next volume in turn that has records to reclaim, or null.
   LiveVolume* FindReclaimableVolume();
-  void PrefetchWrites(std::span<const Mutation> mutations);
 
   VolumeHeader ReadVolumeHeader(VolumeId id);
   LiveVolume& LoadVolume(VolumeId id);
@@ -51,7 +50,7 @@ struct LiveShard {
   WriteBehindStore& store;
   const MapOptions options;
   RecordCache cache;
-  ChunkPrefetcher prefetcher{cache};
+  RecordPrefetcher prefetcher{cache};
   ShardHeader header;
   bool is_header_dirty = false;
   ObjectLifecycle lifecycle;

@@ -92,7 +92,7 @@ Result<CommitResponse> CommandExecutor::Execute(const CommitCommand& command) {
   const Status attachment_status = shard_.lifecycle.CheckGeneration(command.node, command.generation);
   CommitResponse response;
   response.mutation_results.reserve(command.mutations.size());
-  shard_.PrefetchWrites(command.mutations);
+  shard_.prefetcher.PrefetchForMutations(command.mutations);
   for (const Mutation& mutation : command.mutations) {
     response.mutation_results.push_back(ExecuteMutation(mutation, command, attachment_status));
     shard_.cache.Trim();

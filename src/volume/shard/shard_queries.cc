@@ -50,8 +50,10 @@ void TouchOperation(LiveVolume& volume, const T& operation) {
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.source_directory, operation.source_name});
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.target_directory, operation.target_name});
   } else if constexpr (std::is_same_v<T, WriteData>) {
-    const uint64_t offset =
-        operation.is_append ? volume.map.Load<Inode>(operation.inode)->attributes.size : operation.offset;
+    const Inode& file = volume.map.Load<Inode>(operation.inode).value;
+    // ExtentEditor reads no chunk of an empty file.
+    if (file.attributes.size == 0 && file.removals.empty()) return;
+    const uint64_t offset = operation.is_append ? file.attributes.size : operation.offset;
     volume.map.Load<Chunk>(operation.inode, offset / kChunkBytes);
     TouchRange(volume, operation.inode, {offset, operation.payload.range.length});
   }
@@ -74,7 +76,7 @@ void ShardQueries::TouchRecords(const Mutation& mutation) {
 }
 
 void ShardQueries::TouchRecords(const CommitCommand& commit) {
-  shard_.PrefetchWrites(commit.mutations);
+  shard_.prefetcher.PrefetchForMutations(commit.mutations);
   for (const Mutation& mutation : commit.mutations) TouchRecords(mutation);
   for (const Relocation& relocation : commit.relocations) {
     shard_.cache.Trim();
@@ -84,12 +86,10 @@ void ShardQueries::TouchRecords(const CommitCommand& commit) {
 }
 
 void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {
-  for (const ViewQuery& query : queries) {
-    const auto* extents = std::get_if<GetExtentsQuery>(&query.query);
-    if (extents != nullptr) shard_.prefetcher.Add(query.view.volume, extents->inode, extents->range.offset);
-  }
-  shard_.prefetcher.Prefetch(/*includes_objects=*/false);
+  shard_.prefetcher.PrefetchForQueries(queries);
 }
+
+void ShardQueries::PrefetchNames(std::span<const Mutation> mutations) { shard_.prefetcher.PrefetchNames(mutations); }
 
 VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   shard_.cache.Trim();

@@ -46,6 +46,7 @@ class ShardQueries {
 
   // Starts to load what `queries` need into the CPU's cache, which makes the AnswerQuery calls for them faster.
   void PrefetchAnswers(std::span<const ViewQuery> queries);
+  void PrefetchNames(std::span<const Mutation> mutations);
   // Reads the records that `mutation` will probably need when it applies (StateMachine::TouchRecords).
   void TouchRecords(const Mutation& mutation);
   void TouchRecords(const CommitCommand& commit);
