@@ -100,6 +100,7 @@ class ServerPool {
   // Makes all TransferPaths lead to the current server while that is near. Its workers then supply the bandwidth, and
   // its cache has all that this client has written.
   void KeepTransfersOnNearServer() { keeps_transfers_on_near_server_ = true; }
+  void EnableOffloading() { transfer_paths_.EnableOffloading(); }
 
   // Whether a read or write of `byte_count` bytes should try the direct path to the stores.
   bool MayUseDirectPath(size_t byte_count) const {

@@ -15,6 +15,10 @@ constexpr size_t kMinSpreadBytes = 16 * kKiB;
 constexpr size_t kRequestOverheadBytes = 8 * kKiB;
 // Loads are compared in these steps, and the lowest index wins a tie.
 constexpr size_t kLoadStepBytes = 512 * kKiB;
+// From this load on, EnableOffloading takes effect: 64 requests of 4 KiB, or 32 of 16 KiB (journal/nbd-threads.md).
+constexpr size_t kMinOffloadedBytes = 768 * kKiB;
+// Offloaded requests below kMinSpreadBytes use only this many threads, because each link has batches of its own.
+constexpr size_t kSmallRequestThreadCount = 2;
 
 }  // namespace
 
@@ -42,13 +46,20 @@ void TransferPaths::AbandonCalls(const Address& address) {
 }
 
 size_t TransferPaths::ChoosePath(size_t byte_count) const {
+  const auto find_least_loaded = [&](size_t first_index, size_t last_index, size_t step_bytes) -> size_t {
+    const auto get_load_step = [=](const Path& path) { return path.load_bytes / step_bytes; };
+    return std::ranges::min_element(&paths_[first_index], &paths_[last_index] + 1, {}, get_load_step) - paths_.data();
+  };
+  size_t total_load_bytes = 0;
+  for (const Path& path : paths_) total_load_bytes += path.load_bytes;
+  const bool is_short = SelectLane(byte_count) == Lane::kShort;
+  if (is_short && is_offloading_enabled_ && can_start_threads_ && total_load_bytes >= kMinOffloadedBytes) {
+    return find_least_loaded(1, byte_count < kMinSpreadBytes ? kSmallRequestThreadCount : kThreadCount,
+                             kLoadStepBytes / 2);
+  }
   if (byte_count < kMinSpreadBytes) return 0;
   // Every request passes through the client's own loop, so that loop takes bulk data only if it is otherwise idle.
-  const bool may_use_own_loop = SelectLane(byte_count) == Lane::kShort ||
-                                std::ranges::all_of(paths_, [](const Path& path) { return path.load_bytes == 0; });
-  const auto get_load_step = [](const Path& path) { return path.load_bytes / kLoadStepBytes; };
-  return std::ranges::min_element(paths_.begin() + (may_use_own_loop ? 0 : 1), paths_.end(), {}, get_load_step) -
-         paths_.begin();
+  return find_least_loaded(is_short || total_load_bytes == 0 ? 0 : 1, kThreadCount, kLoadStepBytes);
 }
 
 void TransferPaths::StartThread(size_t path_index) {

@@ -47,6 +47,9 @@ class TransferPaths {
 
   explicit TransferPaths(RpcClient& rpc_client);
 
+  // For a client whose own loop also serves sockets: while many short requests are in progress, all of them use
+  // threads.
+  void EnableOffloading() { is_offloading_enabled_ = true; }
   // As RpcClient::AbandonCalls, on every path.
   void AbandonCalls(const Address& address);
 
@@ -63,6 +66,7 @@ class TransferPaths {
 
   RpcClient& rpc_client_;
   bool can_start_threads_;
+  bool is_offloading_enabled_ = false;
   std::array<Path, 1 + kThreadCount> paths_;
 };
 

@@ -19,6 +19,7 @@ class SessionVolumeClient final : public VolumeClient {
     if (!options.spreads_all_reads) return;
     reader_.EnableSpreading();
     pool_.KeepTransfersOnNearServer();
+    pool_.EnableOffloading();
   }
 
   Task<Status> Start() {

@@ -47,6 +47,9 @@ class LoadMeter {
  private:
   // With fewer requests in progress, each wake-up delays a large share of them, and polling pays.
   static constexpr size_t kMinLoadedRequestCount = 16;
+  // The queue of a single link is no load: its rate follows the latency, and nobody else needs the cores
+  // (journal/nbd-threads.md). So this many of the requests must be of other links.
+  static constexpr size_t kMinOtherLinkRequestCount = 4;
 
   static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
   static Sample Describe(const PlanReadRequest& request) { return Describe(request.read); }
@@ -62,8 +65,17 @@ class LoadMeter {
   template <typename Response>
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
     const TimePoint start_time = runtime_.Now();
-    if (++active_request_count_ >= kMinLoadedRequestCount) runtime_.RaiseLoadLevel(Runtime::kMaxLoadLevel, start_time);
-    const absl::Cleanup end_request = [this] { --active_request_count_; };
+    if (main_link_request_count_ == 0) main_link_peer_ = &peer;
+    const size_t main_link_count = &peer == main_link_peer_ ? 1 : 0;
+    main_link_request_count_ += main_link_count;
+    if (++active_request_count_ >=
+        std::max(kMinLoadedRequestCount, main_link_request_count_ + kMinOtherLinkRequestCount)) {
+      runtime_.RaiseLoadLevel(Runtime::kMaxLoadLevel, start_time);
+    }
+    const absl::Cleanup end_request = [this, main_link_count] {
+      --active_request_count_;
+      main_link_request_count_ -= main_link_count;
+    };
     const auto record = [&](Result<Response>& response) -> Result<Response>&& {
       if constexpr (requires { response->data; }) {
         sample.byte_count = response.ok() ? response->data.size() : 0;
@@ -79,6 +91,9 @@ class LoadMeter {
   Runtime& runtime_;
   TimePoint start_time_;
   size_t active_request_count_ = 0;
+  // Identifies one link with requests in progress, and counts them. It is never dereferenced.
+  const PeerIdentity* main_link_peer_ = nullptr;
+  size_t main_link_request_count_ = 0;
   LoadCounters total_;
   std::vector<LatencyCounts> latencies_;
   absl::flat_hash_map<VolumeId, LoadCounters> volumes_;

@@ -163,7 +163,10 @@ Task<> NbdConnection::SendReplies() {
   co_await runtime_.WaitForEndOfTurn();  // The replies of one turn share a system call.
   while (!replies_.empty()) {
     const auto resources = std::exchange(reply_resources_, {});
-    std::ignore = co_await stream_.Write(std::exchange(replies_, {}));
+    const bool is_busy = activity_.is_busy();
+    if (is_busy && !send_thread_) send_thread_ = activity_.send_threads.AssignThread();
+    std::ignore =
+        co_await stream_.Write(std::exchange(replies_, {}), is_busy && send_thread_ ? &*send_thread_ : nullptr);
   }
   is_sending_ = false;
 }

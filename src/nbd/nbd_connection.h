@@ -6,6 +6,7 @@
 #pragma once
 
 #include "client/volume_client.h"
+#include "nbd/send_threads.h"
 #include "nbd/socket_stream.h"
 #include "nbd/transmission.h"
 
@@ -13,12 +14,17 @@ namespace rowan::nbd {
 
 // Shared by a server's connections.
 struct ServerActivity {
+  // With fewer requests in progress the main loop has idle time, and a thread hop only adds latency.
+  static constexpr int kMinBusyRequestCount = 32;
+
+  SendThreads send_threads;
   // While this is set, new requests fail with NBD_ESHUTDOWN.
   bool is_stopping = false;
   // Counts the requests in progress: each holds a copy until its reply has been sent.
   std::shared_ptr<Empty> request_token = std::make_shared<Empty>();
 
   bool has_requests() const { return request_token.use_count() > 1; }
+  bool is_busy() const { return request_token.use_count() > kMinBusyRequestCount; }
 };
 
 class NbdConnection {
@@ -51,6 +57,8 @@ class NbdConnection {
   SocketStream stream_;
   NegotiatedSettings settings_;
   Semaphore memory_;
+  // Assigned when the server is first busy.
+  std::optional<Remote<Empty>> send_thread_;
   BufferList replies_;
   std::vector<RequestResources> reply_resources_;
   bool is_sending_ = false;

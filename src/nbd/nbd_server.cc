@@ -93,7 +93,7 @@ Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, NbdServerOpti
                         client.volume().name);
   }
   const Future<Status> ended;
-  nbd::ServerActivity activity;
+  nbd::ServerActivity activity{nbd::SendThreads(runtime)};
   TaskGroup tasks;
   tasks.Spawn(WaitForTermination(runtime, ended));
   tasks.Spawn(AcceptConnections(runtime, client, std::move(options), activity, ended, std::move(on_ready)));

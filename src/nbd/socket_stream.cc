@@ -108,23 +108,25 @@ Task<Result<size_t>> SocketStream::Receive(std::span<char> destination) {
   }
 }
 
-Task<Status> SocketStream::Write(BufferList data) {
+Task<Status> SocketStream::Write(BufferList data, const Remote<Empty>* thread) {
   while (true) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const size_t sent_size, data.size() < kMinThreadSendBytes
-                                                          ? Send(socket_->get(), data, 0ms)
-                                                          : co_await SendOnThread(data));
+    ROWAN_CO_ASSIGN_OR_RETURN(const size_t sent_size, co_await SendPrefix(data, thread));
     if (sent_size == data.size()) co_return Status{};
     data = data.Slice(sent_size, data.size() - sent_size);
     co_await watcher_->WaitUntilWritable();
   }
 }
 
-Task<Result<size_t>> SocketStream::SendOnThread(BufferList data) {
-  const auto sent_size = std::make_shared<Result<size_t>>();
-  co_await runtime_.RunBlocking([sent_size, socket = socket_, data = std::move(data)] {
-    *sent_size = Send(socket->get(), data, kThreadSendTimeout);
-  });
-  co_return *sent_size;
+Task<Result<size_t>> SocketStream::SendPrefix(const BufferList& data, const Remote<Empty>* thread) {
+  if (data.size() >= kMinThreadSendBytes) {
+    const auto sent_size = std::make_shared<Result<size_t>>();
+    co_await runtime_.RunBlocking(
+        [sent_size, socket = socket_, data] { *sent_size = Send(socket->get(), data, kThreadSendTimeout); });
+    co_return *sent_size;
+  }
+  if (thread == nullptr) co_return Send(socket_->get(), data, 0ms);
+  co_return co_await thread->Call(
+      runtime_, [socket = socket_, data](Empty&) -> Task<Result<size_t>> { co_return Send(socket->get(), data, 0ms); });
 }
 
 }  // namespace rowan::nbd

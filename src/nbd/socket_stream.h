@@ -2,6 +2,8 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "base/codec.h"
+#include "runtime/cross_loop.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/posix_runtime.h"
 
@@ -15,15 +17,17 @@ class SocketStream {
   Task<Status> Read(std::span<char> destination);
   Task<Result<Buffer>> ReadBuffer(size_t size);
   Task<Status> Skip(size_t size);
-  // Much `data` is sent by a worker thread. After a cancelled write, the stream may only be destroyed.
-  Task<Status> Write(BufferList data);
+  // Much `data` is sent by a worker thread, and other data by the loop `thread` unless that is null. After a cancelled
+  // write, the stream may only be destroyed.
+  Task<Status> Write(BufferList data, const Remote<Empty>* thread = nullptr);
 
  private:
   Task<Result<size_t>> Receive(std::span<char> destination);
-  Task<Result<size_t>> SendOnThread(BufferList data);
+  // Returns the number of bytes that the socket has accepted.
+  Task<Result<size_t>> SendPrefix(const BufferList& data, const Remote<Empty>* thread);
 
   PosixRuntime& runtime_;
-  // A send on a worker thread keeps it open.
+  // A send on another thread keeps it open.
   std::shared_ptr<const FileDescriptor> socket_;
   std::unique_ptr<DescriptorWatcher> watcher_;
   Buffer input_storage_;

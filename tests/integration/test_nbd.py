@@ -90,10 +90,33 @@ def list_thread_names(server):
 
 def test_only_a_deep_queue_starts_transfer_threads(servers):
     run_qemu_io(servers[0], "write -P 7 1M 1M", "read -P 7 1M 1M")
-    assert "transfer-1" not in list_thread_names(servers[0])
+    assert {"transfer-1", "send-1"}.isdisjoint(list_thread_names(servers[0]))
     run("fio", "--name=job", "--ioengine=nbd", f"--uri={servers[0].uri}", f"--size={SIZE}", "--rw=write", "--bs=1m",
         "--iodepth=16", "--verify=crc32c", "--verify_state_save=0")
     assert ("transfer-1" in list_thread_names(servers[0])) == (len(os.sched_getaffinity(0)) >= 4)
+
+
+def test_deep_queues_of_small_requests_keep_their_data_on_several_connections(servers):
+    job = ["fio", "--name=job", "--ioengine=nbd", "--size=4m", "--offset_increment=4m", "--numjobs=4", "--iodepth=64",
+           "--rw=randwrite", "--bs=4k", "--verify=crc32c", "--verify_state_save=0"]
+    run(*job, f"--uri={servers[0].uri}")
+    run(*job, f"--uri={servers[1].uri}", "--verify_only")
+    core_count = len(os.sched_getaffinity(0))
+    assert ("transfer-1" in list_thread_names(servers[0])) == (core_count >= 4)
+    assert ("send-1" in list_thread_names(servers[0])) == (core_count >= 8)
+
+
+def test_clients_that_stop_reading_do_not_block_the_send_threads(servers):
+    run_qemu_io(servers[0], "write -P 7 0 16k")
+    request_count = 1000
+    connections = [connect_without_extensions(servers[0]) for _ in range(6)]
+    for connection in connections:
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 0, 77, 0, 16384) * request_count)
+        connection.recv(1, socket.MSG_PEEK)
+    connections.pop(0).close()
+    expected_replies = (struct.pack(">IIQ", 0x67446698, 0, 77) + bytes([7]) * 16384) * request_count
+    assert all(connection.recv(len(expected_replies), socket.MSG_WAITALL) == expected_replies
+               for connection in reversed(connections))
 
 
 def test_deep_queue_survives_gateway_failures(cluster, servers, tmp_path):
