@@ -39,9 +39,45 @@ The same without the busy loops:
 
 | Mechanism | Decision | Reason |
 |---|---|---|
-| Replies from the caller's core | Deleted; `375f99c` has it | It made `ls -lR` 1.9 times slower on a busy host. The price is that one program on an idle host takes 1.7 times as long. |
-| Loop turns on device threads | Deleted; `375f99c` has it | No difference beyond the noise. Threads of a live mount now only write, which also removed the ordering of RELEASE among readers; that step was not measured. |
-| Puts sent ahead | Deleted; added by `3c057fb` | Nothing here, but loopback has no hop to save. Between machines it gained 9%, together with another change ([direct-path.md](direct-path.md)). |
-| Polling | Kept, with the switch `--no-polling` | Imports took 1.4 times as long without it, in every round. The wrong guess was that a busy host never polls to any effect. |
+| Replies from the caller's core | Deleted by `d2019f0` | It made `ls -lR` 1.9 times slower on a busy host. The price is that one program on an idle host takes 1.7 times as long. |
+| Loop turns on device threads | Deleted by `d2019f0` | No difference beyond the noise. Threads of a live mount now only write, which also removed the ordering of RELEASE among readers; that step was not measured. |
+| Puts sent ahead | Deleted by `aafcc8c`; added by `3c057fb` | Nothing here, but loopback has no hop to save. Between machines it gained 9%, together with another change ([direct-path.md](direct-path.md)). |
+| Polling | Kept, with the switch `--no-polling` of `ee56dde` | Imports took 1.4 times as long without it, in every round. The wrong guess was that a busy host never polls to any effect. |
 | Device threads | Kept | No gain on the wave or for one program, but twice the calls for 16 callers, and three times on an idle host. |
-| Claiming that a name is absent | Deleted earlier, because it gave wrong results | [inferences.md](inferences.md) |
+| Claiming that a name is absent | Deleted by `7da9c14` | It gave wrong results, so it was counted and not timed: it saved a create or rename in a shared directory one validation ([inferences.md](inferences.md)). |
+
+The remaining figures are from `tools/benchmark_busy_host.py` on the same type of machine. Its host was contended in some rounds.
+
+## Reader threads of release mounts
+
+`d2c6632` let the loop read every request and left two threads that only write replies. That removed 320 lines, among them the thread-safe
+second path for `current`. The guess was that only a loop of `stat` would notice.
+
+| Three rounds | Wave, tasks/s | One import of 400 modules through `current`, s | 16 at once, s | 16 callers on `current`, 1,000/s |
+|---|---|---|---|---|
+| Busy: readers | 52, 56, 87 | 0.93, 0.91, 0.45 | 0.98, 0.76, 0.83 | 99, 121, 154 |
+| 2 writers | 39, 83, 86 | 1.58, 0.56, 0.47 | 1.56, 1.02, 0.79 | 28, 51, 97 |
+| 4 writers | 8, 49, 61 | 1.85, 0.63, 0.52 | 1.43, 1.27, 1.08 | 89, 114, 92 |
+| Idle: readers | 13, 61, 98 | 0.51, 0.34, 0.34 | 0.85, 0.53, 0.38 | 261, 222, 261 |
+| 2 writers | 72, 93, 99 | 0.38, 0.40, 0.26 | 0.66, 0.70, 0.59 | 165, 165, 161 |
+| 4 writers | 66, 89, 94 | 0.39, 0.26, 0.31 | 0.91, 0.66, 0.78 | 74, 182, 162 |
+
+Parallel imports took 1.2 times as long by the medians, busy or idle, so `2da515c` restored the readers. The evidence is weak: the quietest busy
+round, the third, shows no gain for a real program.
+
+`--kernel-cache` also stays, as a released option. On a busy host `ls -lR` took 0.82, 0.50 and 0.91 s with it, and 1.15, 0.71 and 0.83 s without.
+
+## A buffered write of 4 KiB
+
+Microseconds per call of `dd` over 100 MiB with `--write-back`, including the final `fsync`. The variants took turns.
+
+| Host | 2,304 pages | 256 pages | Ratio of medians | Mean read of `/proc` |
+|---|---|---|---|---|
+| Idle | 58, 55, 46, 60, 52, 51 | 56, 56, 63, 52, 60, 57 | 1.06 | |
+| 16 busy cores | 81, 65, 60 | 134, 102, 119 | **1.8** | |
+| 6 busy cores of a machine with a load average of 90; mount and caller shared a core | 29, 33, 46, 104, 27, 30, 26, 33 | 37, 35, 32, 33, 41, 35, 38, 34 | 1.12 | 1.2 µs |
+| The same machine, with the mount on other cores | 161, 177, 152 | 154, 127, 138 | 0.86 | 2.4 µs |
+
+The second row misses the target of 1.3, and is not explained. In its rounds `ls -lR`, which does not depend on the pages, was also 1.5 times slower
+with 256. The last two rows show that the scheduler's choice of cores changes a write's time fivefold. They also tested two guesses, which both failed. No caller was
+still running at the look, which would cost the hop to a worker. And only 5 of 275,000 looks waited in the kernel for more than 300 µs.

@@ -36,6 +36,17 @@ The kernel needs its rename lock to move the old entry, and the rename holds it.
 
 The model has no pages, so mappings and splices are still checked only on a real kernel.
 
-The aim of fewer lines in `src/fuse` than 0.2's 10,519 was missed: it has about 12,000. The fixes of wrong results since then added 1,700, and the deletions of
-[busy-hosts.md](busy-hosts.md) and the second probe removed about 400, net of the two interfaces. Two more parts could go without a wrong result, and would
-still not suffice: the device threads (450 lines, twice the calls of 16 callers) and `--kernel-cache` (400, 90 times the rate of a deep `stat`).
+## The size of `src/fuse`
+
+The aim was fewer lines than the 10,519 of 0.2. The fixes of wrong results had brought it to 12,026, and at `40be17a` it has 10,331.
+
+| Step | Lines |
+|---|---|
+| One table from requests to virtual handlers; one record of requests for the device and the simulator; one path for truncations (`01cce84`) | -272 |
+| Each reader of `/proc`, and the call of a worker, written once in `src/runtime` (`4bb9d79`) | -73 |
+| Forwarding state (`2652708`) | -19 |
+| New fixes | +68 |
+| Moved, because they need no FUSE: pinned jobs and masked writes to `src/client`; readers of `/proc` and the Unix socket channel to `src/runtime` | -1,399 |
+
+So most of the difference is moved code, and 0.2 counted about 1,150 lines of that: the mount as a whole is still larger than it was. A search for
+repeated lines found no logic to merge. What is left to delete costs speed: the reader threads and `--kernel-cache` ([busy-hosts.md](busy-hosts.md)).

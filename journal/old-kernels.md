@@ -83,7 +83,7 @@ worker and back, and a buffered 4 KiB write took 55 µs instead of 14.
 The read takes the lock of `execve`. From Linux 5.8 on, that is taken only after the process's other threads have exited, which one that
 waits for a WRITE cannot. Older kernels keep the hop, and so does a caller that has been preempted before it could sleep.
 
-Microseconds per write, over 20,000 sequential ones, in five alternating runs on a machine with a load average of 150. That is rough:
+Microseconds per write, over 20,000 sequential ones, in five alternating runs on a machine with a load average of 150. That is rough, and [busy-hosts.md](busy-hosts.md) has later runs:
 
 | | 2,304 pages | 256 pages | Ratio of medians |
 |---|---|---|---|
