@@ -148,6 +148,18 @@ showed no gain beyond the noise, and would change failure detection. They were n
 whose fetches are slow now *redirects* a caller that has gateways. It fills the block in the background if a second member has asked for it, one block at a
 time, with a pause of twice the fetch's duration.
 
+Warming for a new release had also bypassed the group: owners declined about 25 blocks per host as unpopular guesses, and each host then asked the site. An owner
+now fetches them unless the site queues.
+
+Another set of VMs, with these changes, the site's cache of listings and `serial-misses.md`; one shot, one run per row:
+
+| | Tasks/s | First task: median, slowest, s | Site's bytes per distinct byte | Hosts' CPU per task, ms |
+|---|---|---|---|---|
+| No sharing | 47.3 | 5.2, 9.7 | 0.70 | 630 |
+| Sharing | 47.0 | 5.2, 8.6 | 0.109 | 936 |
+| Redirects only after 25 ms more of queueing (not kept) | 51.3 | 5.2, 13.2 | 0.095 | 857 |
+| Sharing, with the site at 55 MB/s, for 30 s | 31.3 | 8.9, 11.8 | 0.102 | 1,012 |
+
 ### A test that failed once
 
 `FailingPeerTest` with slow links failed once, although it has a fixed seed. Its output was not kept, and it passed 120 repetitions on the old code and 400 other
