@@ -84,8 +84,12 @@ TEST_F(PeriodicCompactionTest, RotatingSnapshotsKeepTheirContentButNoGarbage) {
       CheckContent(reader, expected);
     }
   }
+  cluster_->RunFor(60s);
   CheckContent();
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
+  const auto objects = Run(cluster_->CallVolume(ListVolumeObjectsRequest{volume_.group, volume_.id}));
+  ASSERT_THAT(objects, IsOk());
+  for (const ObjectUsage& object : *objects) EXPECT_GE(object.referenced_bytes, object.size * 0.8);
 }
 
 TEST_F(PeriodicCompactionTest, CachedMapOfACompactedSnapshotIsReplacedWhileAStoreIsDown) {
