@@ -123,6 +123,21 @@ and frame handling has no symbol above 1% of a profile, so a request with many r
 | Two workers per gateway | 296k at 49.4 µs |
 | 12 gateways and 3 volumes on 3 leaders | 284k at 63.8 µs |
 
+### Later attempts
+
+At 69,000 operations/s as above, one run each on one idle machine. None gains a tenth, and none was kept.
+
+| Variant | CPU, µs | Of that in gateways, stores, meta servers | Read p50, ms |
+|---|---|---|---|
+| Unchanged | 106.5 | 48, 32, 26 | 1.46 |
+| No term polls under load | 106.2 | 47, 32, 27 | 1.31 |
+| That, and one validation in flight | 100.4 | 46, 30, 25 | 1.47 |
+| `SCHED_BATCH`, so that a woken thread preempts no other | 106.5 | 49, 31, 27 | 1.36 |
+
+Saturated, huge pages for the heap gave 35.8 and 35.9 µs against 34.3 and 37.6 on a busy machine. Objects of at most 160 KiB gave 395k reads/s
+at 32.9 µs against 366k at 35.0 on an idle one, in the last 2 of 10 s, which is within the noise. New profiles of a gateway and a store had
+no function of Rowan above 3.3%, so a request with many reads was again not built.
+
 ### What remains
 
 When saturated, an operation costs 39 µs: 21 in gateways, 13 in stores and 5 in meta servers. The gateways' threads and the leader's are
@@ -168,5 +183,4 @@ used 2.8 cores and the read median had risen to 56 ms. That points to the leader
 Deep 4 KiB writes reach 37k/s, and four times Ceph would be 56k. The export's loop and one gateway thread are each about 80% busy, so
 the gateway takes 20 µs per write, and one thread of it allows 50k. An earlier run of release 0.2 had 44k and 39k. Whether the wait for
 small writes costs that tenth was not isolated. In the 16 KiB mix, the export's loop and the gateway's main loop are saturated. The former
-spends 57% of its time in the kernel, and 20% in waking other threads. Twice Ceph would need the NBD sockets on several threads, which
-was not built.
+spends 57% of its time in the kernel, and 20% in waking other threads. [nbd-threads.md](nbd-threads.md) has what was built since.

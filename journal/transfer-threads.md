@@ -42,7 +42,8 @@ The read-ahead used three gateways before, too.
 
 The guess that deep queues of 4 KiB would gain was wrong: a call to another loop costs as much as the TLS and the batched
 system calls that it saves, and the gateways' batches shrink. So requests below 16 KiB stay on the loop. Their cost there is
-spread thinly over coroutine frames and the NBD sockets' system calls; no function has 5%.
+spread thinly over coroutine frames and the NBD sockets' system calls; no function has 5%. A busy export now moves them too
+([nbd-threads.md](nbd-threads.md)).
 
 ## Throughput
 

@@ -101,3 +101,35 @@ machine (0.77 and 10.0 s), and on the busy one a file took 80 µs among 30,000 a
 
 Marking a table for compaction only when half of it is tombstones halved that compaction (353 to 153 µs per file on three servers), but
 not the import's time (63 and 62 s). More background jobs changed nothing (61 s). Neither was adopted, so the growth remains.
+
+## Fewer reads of RocksDB
+
+Grouping the leader's samples by caller showed that most of those reads were unnecessary. Shares of its loop among 100,000 files:
+
+| Cause | Share | Change |
+|---|---|---|
+| A rename changed the cached entry and inode, and then read their old values from the store for the history | 15% | They are encoded before the change |
+| The preload for freeing a file listed its chunks with a range scan, which seeks in every table | 11% | A point read, usually cached, for a file of one chunk |
+| The preload of a first write read a chunk that cannot exist | 4% | Skipped |
+| CPU cache misses in the record cache's hash table, three in series per lookup | 24% | A batch prefetches its entries and their inodes |
+
+The preload also no longer looks for the predecessor of a chunk that a snapshot covers. On a busy machine, the first two changes took the
+loop from 134 to 91 µs per file. The last two took it from 83 to 72, in runs that had the two rejected options below.
+
+| Seconds to replace | 10,000 files | 100,000 | 400,000 | The leader's loop, µs per file |
+|---|---|---|---|---|
+| `5eb44a7`: busy machine, in memory | 1.51 | 23.2 | 145 | 48, 115, 181 |
+| Now, at the same time | 1.43 | 13.7 | 99 | 43, 67, 112 |
+| Now: idle machine, on disk | 0.73, 0.74, 0.79 | 6.6, 7.8, 7.7 | | |
+
+Ten times the files now take 10.4 times as long. But the cost per file is not constant, since the command's start favors the ratio, and among
+400,000 a file takes 1.8 times as long as among 100,000. That has two causes:
+
+- The records outgrow the shard's cache, which on a local cluster is small. With `cache_size=24G`, and beside a profiled default run, the
+  import took 80 s against 114 s, and the loop 90 µs against 134.
+- RocksDB's compaction rose from 25 to 120 µs per file and server, on other threads.
+
+| Rejected | Result |
+|---|---|
+| Flushed tables enter the block cache | No change: 92 µs against 91 |
+| Only a run of tombstones 16 times as long marks a table for compaction | Compaction fell from 50 to 16 µs per file among 100,000, but the import took as long (9.0 s against 8.6, idle), and scans would step over more tombstones. It was not tried among 400,000. |
