@@ -75,5 +75,20 @@ At the highest rate on half a slice (40 hosts of 8 tasks), the lock is not the c
 one per host (26 of the 40 machines). A validation took 25 to 37 ms and an `unlink`, mostly a commit, 39 to 60 ms, so a create is roughly their sum. The
 gateways' VMs carried 170 to 230 MB/s each and lost a fifth of their CPU time to other guests.
 
-Not built: a lease on the *absence* of names in a directory, which only another host's create or rename would revoke. The benchmark's other mount
-only unlinks, so it would remove the validation without an inference. It needs a new kind of lease.
+## A lease on a directory's names
+
+The benchmark's other mount only unlinks, as any consumer of a spool directory does. So a directory has a third lease key, which only a new name
+ends. The reply to a create or rename brings the listing under that key, and the lookup of the next new name needs no validation.
+
+| Option | Verdict |
+|---|---|
+| The listing in each reply, up to 128 entries | Built. It keeps no state at the leader, and a consumer keeps its directory small. A host asks for it only after another host's change. |
+| A version of the last addition in the directory's inode | Reasoned. It would serve any size, but changes the map's format. |
+| Fetching the listing after each commit | Reasoned. It is too late for creates that queue for the directory's lock. |
+| Committing the create in the LOOKUP | Reasoned. The kernel may still refuse the call (I19). |
+
+A create and a rename then make no validation, where they made two (`test_mount_request_counts.py`). On the reference cluster, with one task per host and alternating runs,
+the median create took 11.0, 8.9 and 22.0 ms, against 8.3, 13.4 and 13.6 in 0.2. The VMs lost up to 38% of their CPU time, so compare it with the same runs' append to the log,
+which is a validation and a commit: a create took 0.46 to 0.48 times as long, and 0.39 to 0.47 times in 0.2.
+
+The roofline of a create is now one commit. That took 39 to 60 ms at the highest rate above, which is more than three idle creates.

@@ -2,7 +2,7 @@
 
 A first release of 100 TB would stage for four days at `site.staging_rate`, although a site with the maps alone can serve it from the
 stores. So a site records a release as staged after `site.staging_timeout`, and copies the rest, the volume's *backlog*, afterwards.
-All figures are from the simulator; no release of that size has been staged.
+All figures are from the simulator, and `test_release_roll.py` repeats the timeout with real processes. No release of that size has been staged.
 
 A first draft (`504c274`) had a background job per release. Its defects, found by review:
 
@@ -18,5 +18,8 @@ finds their new versions. Ordering always by heat was rejected: a site follows i
 all 40 sites read the hot objects from the stores. So a site reorders only when the payload may time out or may not fit, and then does
 not wait for a peer that lacks a hot object.
 
-Not built: a backlog's sources are lost in a restart, after which it is read from the stores. `release status` does not show
-payload that did not fit or was evicted, which would need a count per release in the object log.
+**Payload that did not fit.** The map store has a key for each object that did not fit or was evicted, until a repair brings it or no release names it. A flag per
+volume could never be cleared, and comparing the maps with the log costs a scan of both. The keys are per volume, because an object does not know its snapshots. Only objects
+that were evicted as superseded are known not to concern the newest release.
+
+Not built: a backlog's sources are lost in a restart, after which it is read from the stores.
