@@ -41,6 +41,10 @@ The background load was 500 to 3,000 operations per second. Seeds from 106 on ha
 | `4ad391a` | 202 | Slow sites, mounts, partitions, moves, power and combined | 5 | 554,454 | 20 | Passed |
 | `13461f1`, twice | 203 | All | 5 each | 1,052,797 and 1,104,617 | 37 in the first | **Failed**, 5 |
 | `4a18617` | 203 | All | 10 | 1,039,331 | 47 | **Failed**, 6 |
+| The mount's rework, before it became `c78a868` | 301 | All | 7 | 896,490 | 43 | Passed |
+| `c78a868` | 302 | All | 8 | 781,482 | 41 | Passed |
+| `3effbe5` | 303 | All | 7 | 700,757 | 36 | Passed |
+| `f39f584` | 304 | All | 10 | 846,133 | 33 | Passed |
 
 1. A shard evicted its busy sessions from its cache and stayed overloaded, so one write timed out. `85a55d7` fixed that.
 2. `rowan gc` repeated compaction until a pass moved nothing, which took up to 4 minutes under steady overwrites.
@@ -61,3 +65,11 @@ The background load was 500 to 3,000 operations per second. Seeds from 106 on ha
   equal to their sources.
 - The same random calls of four users on ext4 and on six mounts with different options, with modes, ACLs, sticky directories,
   reverts and `.snapshots`, without faults: about 35,000 calls in six seeds, one of them on `647be9d`. No result differed.
+- For the compaction of snapshots: random overwrites, clones and truncations of four files, with snapshots, reverts, releases and a mirror, while
+  nodes are killed or wiped and the volume moves. Three runs of about 4 minutes, one across an upgrade from `375f99c` and the last on `3effbe5`.
+  All 105 snapshots, 41 mirror rounds and 53,545 reads equalled the model, and no object remained after everything was deleted.
+- For the lease on a directory's names, on `d28a213`: 2,388 lookups after another host's change, through 19 faults. None was stale.
+- Two hosts that take turns with `RWF_APPEND`, beside loops of `fstat`. That lost appends ([page-cache.md](page-cache.md)); on `ed64885`, none of 9,800.
+- On `f39f584`, with and without `--write-back`: pjdfstest's 8,798 checks, and 15,000 operations of `fsx`.
+- Prometheus 2.42 with the documented configuration evaluated all 20 rules of `alerts.yml`. With each `for` shortened to 2 s, the 8 whose
+  conditions were provoked fired.
