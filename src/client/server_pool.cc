@@ -272,8 +272,7 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
   }
   const Address alternative = FindAlternative(address);
   if (alternative.empty()) co_return co_await comparison_backoff_.Wait();
-  // On a link of their own, the probes do not wait behind this client's backlog.
-  if (!co_await IsMuchSlower(rpc_client_, AddRouteKey(address, 0), alternative)) {
+  if (!co_await IsMuchSlower(rpc_client_, address, alternative)) {
     // If all servers are overloaded, comparisons must become rare.
     co_await comparison_backoff_.Wait();
     // This also reorders `servers_`, so that the next comparison may be with another server.

@@ -18,21 +18,36 @@ constexpr Duration kMaxStallAge = 30s;
 struct Criterion {
   int slow_count;
   int slowdown_factor;
+  // Each probe is also sent on a second link, and the faster one counts. The client's own backlog or a lost packet
+  // delays only one link.
+  bool uses_second_link = false;
 };
-constexpr Criterion kLeavingCriterion{.slow_count = kProbeCount / 2 + 1, .slowdown_factor = 8};
+constexpr Criterion kLeavingCriterion{
+    .slow_count = kProbeCount / 2 + 1, .slowdown_factor = 8, .uses_second_link = true};
 // A loaded reference takes 15 ms or more, so the factor above would let a client return to a delay of 100 ms.
 constexpr Criterion kOptionalMoveCriterion{.slow_count = 2, .slowdown_factor = 3};
 
 // It waits for `address` only until that is certain.
 Task<bool> IsProbeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address, Duration delay,
-                             int slowdown_factor) {
-  std::optional<Duration> response_time;
-  TaskGroup probe;
-  probe.Spawn(internal::StoreResult(MeasureResponseTime(rpc_client, std::move(address), delay), response_time));
+                             Criterion criterion) {
+  Duration response_time = Duration::max();
+  WaitQueue responded;
+  const auto probe = [&](Address link_address, Duration probe_delay) -> Task<> {
+    const Duration time = co_await MeasureResponseTime(rpc_client, std::move(link_address), probe_delay);
+    response_time = std::min(response_time, time);
+    responded.NotifyAll();
+  };
+  TaskGroup probes;
+  probes.Spawn(probe(criterion.uses_second_link ? AddRouteKey(address, 0) : address, delay));
   const Duration reference_time = co_await MeasureResponseTime(rpc_client, std::move(reference_address), delay);
-  const Duration threshold = std::max(kMinSlowResponseTime, slowdown_factor * reference_time);
-  co_await JoinWithTimeout(rpc_client.runtime(), probe, threshold - reference_time);
-  co_return response_time.value_or(threshold) >= threshold;
+  const Duration threshold = std::max(kMinSlowResponseTime, criterion.slowdown_factor * reference_time);
+  if (response_time == Duration::max()) {
+    // After a slow reference, the threshold exceeds the delay of a lost packet.
+    if (criterion.uses_second_link && reference_time < kMinSlowResponseTime) probes.Spawn(probe(address, {}));
+    Runtime& runtime = rpc_client.runtime();
+    co_await WaitUntil(runtime, responded, runtime.Now() + threshold - reference_time);
+  }
+  co_return response_time >= threshold;
 }
 
 Task<bool> HasSlowProbes(RpcClient& rpc_client, Address address, Address reference_address, Criterion criterion) {
@@ -40,7 +55,7 @@ Task<bool> HasSlowProbes(RpcClient& rpc_client, Address address, Address referen
   int fast_count = 0;
   const Future<bool> result;
   const auto compare = [&](Duration delay) -> Task<> {
-    if (co_await IsProbeMuchSlower(rpc_client, address, reference_address, delay, criterion.slowdown_factor)) {
+    if (co_await IsProbeMuchSlower(rpc_client, address, reference_address, delay, criterion)) {
       if (++slow_count >= criterion.slow_count) result.Set(true);
     } else if (++fast_count > kProbeCount - criterion.slow_count) {
       result.Set(false);

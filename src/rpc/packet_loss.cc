@@ -46,14 +46,21 @@ Task<Result<size_t>> CountLostProbes(RpcClient& rpc_client, Address address, Enc
 }
 
 Task<bool> LosesMorePackets(RpcClient& rpc_client, Address address, Address reference_address, EncodedRequest probe) {
-  std::optional<Result<size_t>> reference_count;
+  // Tests are repeated while every path loses packets, so one lossless series would soon occur by chance.
+  constexpr int kReferenceSeriesCount = 2;
+  int lossless_series_count = 0;
+  const auto test_reference = [&]() -> Task<> {
+    for (; lossless_series_count < kReferenceSeriesCount; ++lossless_series_count) {
+      const Result<size_t> count = co_await CountLostProbes(rpc_client, reference_address, probe);
+      if (!count.ok() || *count > 0) break;
+    }
+  };
   TaskGroup reference_test;
-  reference_test.Spawn(
-      internal::StoreResult(CountLostProbes(rpc_client, std::move(reference_address), probe), reference_count));
+  reference_test.Spawn(test_reference());
   const Result<size_t> lost_count = co_await CountLostProbes(rpc_client, std::move(address), probe);
   if (!lost_count.ok() || *lost_count < kMinLostProbeCount) co_return false;
   co_await reference_test.Join();
-  co_return reference_count->ok() && **reference_count == 0;
+  co_return lossless_series_count == kReferenceSeriesCount;
 }
 
 }  // namespace rowan
