@@ -110,3 +110,30 @@ lasting queue then, so the likely cause is the bursts of so many requests.
 The second row left the limit as high as before, and was dropped. The third cannot be the default: with 100 ms at all meta servers,
 a gateway needs its rate times a latency of about half a second. Not tried: a tolerated queue at the stores below 50 ms, or their
 longest queue in place of the median. The roofline is the idle p99, which needs priority at the leader and the stores.
+
+## Utilization
+
+The guess above, that bursts were the cause, was wrong. A trace on a 32-core machine showed limits of 35,000 to 90,000 requests, summed over
+6 gateways. The leader was 90 to 98% busy but rarely announced 8 ms: a gateway has only two validation batches in flight, so the leader's
+queue stands in the gateways. Each interval without a signal added half of the limit, and a step down removed only a share of 50 ms of completions.
+Single turns then took 160 ms at the leader and 740 ms at a store.
+
+| Single runs | Light host's read p99 at 2x and 10x, ms | Verdict |
+|---|---|---|
+| Only the two changes to the light worker below | 856, 86 | Not enough |
+| A fixed limit of 700 requests | 16, 10 | It bounds the gain, but allows only 1,500 operations/s with 100 ms at the meta servers. |
+| The gateway's own utilization as a pressure | 134 at 2x, on a busy machine | A gateway that waits for the leader is not saturated. |
+| Leaders and stores announce their utilization. Above 80%, there or at the gateway, the limit returns to 10 ms of completions. | 14, 28 | Kept |
+
+A delay lowers the utilization, so the limit still grows then. Batching keeps the leader 90% busy at 70% of its peak, so utilization
+never takes the limit below its initial 512 requests. It is CPU time, so it misses a loop that waits for a core.
+
+Two defects of the light worker were fixed too, and not measured by themselves. A host with a backlog sends in bursts, and between two it
+was moved there: that worker served 15,000 reads instead of 1,700. And, by reading, a light read waited for the main loop's fetch of the same block.
+
+In three runs on an idle machine, the light host's p99 was 11 to 19 ms, or 1.2 to 3.8 times the idle one. That idle p99, 5 to 10 ms, is measured
+while background work continues; another machine gave 2.8 ms. With the fixed
+limit, 12 of 16 ms were the wait for the leader, where a light host still has no priority.
+
+Throughput was 93 to 115% of the saturated rate at 2x, and 96, 89 and 69% at 10x, which runs last. With closed loops in between, on a machine with
+stolen CPU time, three overloads had 86, 90 and 96% of the mean of their neighbours, but 85, 85 and 69% of the first rate. So a part is the cluster's age.

@@ -204,3 +204,16 @@ machines each ran both builds, two in either order, with `--gateways 2 --aging 2
 
 The second build also had a few unrelated later commits. The roofline is the election, 0.9 s. In the four remaining misses the p99 after 5 s was
 nearly the longest stall, so the cluster barely kept up under its new leader. That leader's cold caches are a guess; it was not profiled.
+
+## With admission by utilization
+
+The new leader drained slowly because the limits kept growing after the election, to 70,000 requests and more (`admission.md`). With that fixed, and no
+quick growth while nothing completes, 8 of 9 faults of the leader stalled for under 1.5 s on an idle 32-core machine, against 3 of 9. A kill or
+pause takes 0.89 to 1.07 s, near the roofline of 0.9 s. The miss, a starved leader's 1.7 s, was not examined; logged handovers took 0.83 to 0.91 s.
+
+Over all roles the count fell from 24 to 22 of 30, at 200k to 224k operations/s. Six of the eight misses are the last six faults of the longest run,
+and before five of them the p99 was already 0.6 to 0.8 s. So this cluster, whose stores may use the whole disk, loses capacity with time. After 30 s the leader loads 2,000 to 8,000
+records per second from its store, and is 90% busy at 70% of the earlier peak. That may be the cause, but those late minutes were not profiled.
+
+On a machine that lost up to 34% of its CPU time to its host, 8 of 12 faults stayed under 1.5 s at 237k operations/s, and 14 of 21 at 154k. While the
+loss was at most 13%, 11 faults in a row at 154k stalled for at most 975 ms, and had a p99 of at most 107 ms after 5 s.

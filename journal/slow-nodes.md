@@ -100,3 +100,22 @@ In the second run, a session returned to the delayed gateway after 13 s. By read
 
 With loss on every path, a simulated session still moved once, because one lost packet delays several of the five latency probes.
 A comparison is now repeated if the reference has lately stalled too. That makes such a move rarer, not impossible.
+
+## TCP's counters as the trigger
+
+A busy link now also starts the test for loss when 2% of its segments are retransmitted or arrive after a gap. The receiver sees the gaps, so no new message is
+needed. A test after any slow operation lost (reasoned): every host would run one after each election.
+
+In three runs with 5% loss at a gateway, the p99 was normal at once, after 2 s, and not within 18 s. In the two runs with logs, 7 and 4 of its 8 sessions left
+within 2 s. In the second of these the other gateways had a p99 above 150 ms, so they probably failed as references, and the test backs off to 16 s.
+In a similar run without loss, 7 sessions left two gateways that answered probes slowly. On one idle machine, none left at 2x or 10x of the peak.
+
+With loss at all gateways, a simulated session still moved for 17 of 80 seeds. For 10, two losses on one link delayed three latency probes, and
+for 7 the reference passed its series by chance. Each latency probe now uses two links, and the reference must pass two series. 2 of 80 seeds still move one.
+The runs on real machines predate that change.
+
+## A catalog without a leader after a change of clusters
+
+That was seen once, without logs. Twelve alternating starts of two clusters on the same ports each had a leader within 0.7 s. Two mistakes give the symptom, both
+by design: an old meta server keeps one port, because a new catalog needs all its founders; or the new meta servers lack the `data/` of `cluster init`.
+The waiting servers logged no reason, and now do.
