@@ -18,7 +18,7 @@ class Dashboard {
  private:
   struct HistoryPoint {
     WallTime time{};
-    std::optional<ServerLoad> load;  // Empty if no server answered.
+    std::optional<ServerRates> load;  // Empty if no server answered.
   };
 
   Task<> SamplePeriodically();

@@ -39,7 +39,7 @@ uint64_t GetBucketCount(const LoadReport& report, size_t kind_index, size_t buck
 
 }  // namespace
 
-std::optional<Duration> ServerLoad::GetPercentile(LoadKind kind, double percent) const {
+std::optional<Duration> ServerRates::GetPercentile(LoadKind kind, double percent) const {
   const auto& counts = bucket_counts[static_cast<size_t>(kind)];
   double rank = static_cast<double>(std::reduce(counts.begin(), counts.end())) * percent / 100;
   for (size_t index = 0; index < counts.size(); ++index) {
@@ -58,7 +58,7 @@ void ClusterRates::AddInterval(const std::string& server_name, const LoadReport&
   const LoadReport& base = previous.start_time == current.start_time ? previous : initial;
   const double seconds = ConvertToSeconds(current.time - base.time);
   if (seconds <= 0) return;
-  for (ServerLoad* load : {&total, &servers[server_name]}) {
+  for (ServerRates* load : {&total, &servers[server_name]}) {
     AddRates(base.total, current.total, seconds, load->rates);
     for (size_t kind = 0; kind < kLoadKindNames.size(); ++kind) {
       for (size_t index = 0; index < kLatencyBucketCount; ++index) {

@@ -23,7 +23,7 @@ struct LoadRates {
   double GetByteRate() const { return read_bytes + written_bytes; }
 };
 
-struct ServerLoad {
+struct ServerRates {
   LoadRates rates;
   std::array<std::array<uint64_t, kLatencyBucketCount>, kLoadKindNames.size()> bucket_counts{};
 
@@ -32,8 +32,8 @@ struct ServerLoad {
 };
 
 struct ClusterRates {
-  ServerLoad total;
-  std::map<std::string, ServerLoad> servers;
+  ServerRates total;
+  std::map<std::string, ServerRates> servers;
   std::map<VolumeId, LoadRates> volumes;
   std::map<std::string, LoadRates> clients;
   std::map<std::string, LoadRates> hosts;

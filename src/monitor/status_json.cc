@@ -133,7 +133,7 @@ Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites) {
   return json;
 }
 
-Json ConvertToJson(const ServerLoad& load) {
+Json ConvertToJson(const ServerRates& load) {
   Json json = ConvertToJson(load.rates);
   for (const LoadKind kind : {LoadKind::kRead, LoadKind::kWrite}) {
     for (const int percent : {50, 99}) {
@@ -161,7 +161,7 @@ Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit, LoadOrder 
   const auto get_client_name = [](const std::string& name) { return name.empty() ? kOtherName : name; };
   const auto get_host_name = [](const std::string& name) { return name.empty() ? kUnknownName : name; };
   const auto get_user_name = [](uint32_t id) { return id == kUnknownUserId ? kUnknownName : std::to_string(id); };
-  std::vector<LoadRow<ServerLoad>> servers;
+  std::vector<LoadRow<ServerRates>> servers;
   for (const auto& [name, load] : sample.load.servers) servers.push_back({(load.rates.*get_rate)(), name, &load});
   return {{"total", ConvertToJson(sample.load.total)},
           {"volumes", list_active(sample.load.volumes, get_volume_name)},

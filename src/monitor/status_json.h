@@ -19,7 +19,7 @@ std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::ve
 
 Json ConvertToJson(const ClusterStatus& status);
 Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites);
-Json ConvertToJson(const ServerLoad& load);
+Json ConvertToJson(const ServerRates& load);
 
 enum class LoadOrder : uint8_t { kRequests, kBytes };
 // The total, every server, and the `row_limit` busiest volumes, clients, hosts and users.
