@@ -61,6 +61,18 @@ Guessing pays where a host has CPU time for it. With a VM of 4 vCPUs per host an
 `--no-prefetch`. But **with 4 hosts on 2 vCPUs and an idle site it made 1.0 against 2.1** (one run of 8 s, before these changes): each host fetched 130 MB per task, at
 16 ms of CPU time per MB. A limit by the host's idle CPU time was not built, because a render host never has any.
 
+## On the whole slice
+
+The VMs lost 32 to 74% of their CPU time, and `docs/performance.md` has the figures. They show no gain, and cannot show a loss in rate. Five more waves were
+discarded because hosts were not ready at the start time. Three results need a run on quiet VMs:
+
+- **Hosts receive more.** With a cache of a tenth of the assets they received 32.0 MB per task, against 25.5 with `--no-prefetch`, and made 0.81 times its rate, in one pair of
+  15 s. Before these changes the difference was near zero over 30 s with the default cache. Changes 2 and 3 should explain about 2 MB. The suspect for the rest is the
+  exemption for sites with few hosts: once most hosts have stopped guessing, the others look uncontended. Neither its cost nor its gain was measured alone.
+- **A killed site with sharing** stalled one call for 2.6 s, and hosts received 55 MB per task. A group belongs to one site, so half of the hosts start a cold group and open
+  156 connections each. That is the suspect; there is no profile. The stall of 2.8 s on the quarter farm, without sharing, is still unexplained.
+- **One site was faster than two** with sharing, 41 tasks/s against 28 and 26. The sites sent 2.8 MB per task against 4.6, but the rate is within these VMs' noise.
+
 ## Not built
 
 - Tiles from the stores, with a permit per file. It would add 12 links to 8, but the run with warm servers and an unstarved site shortened the median first task only from 7.8 to 6.3 s.
