@@ -160,6 +160,20 @@ Another set of VMs, with these changes, the site's cache of listings and `serial
 | Redirects only after 25 ms more of queueing (not kept) | 51.3 | 5.2, 13.2 | 0.095 | 857 |
 | Sharing, with the site at 55 MB/s, for 30 s | 31.3 | 8.9, 11.8 | 0.102 | 1,012 |
 
+### The whole slice
+
+These VMs lost a third to three quarters of their CPU time to other guests, and the rates are under half of those in the second round.
+
+| `--write-back`, 30 s | Tasks/s | Slowest cold start; first task, s | Sites' bytes per distinct byte | Hosts' CPU per task, s |
+|---|---|---|---|---|
+| Sharing | 28.3, 26.1 | 16, 15; 39, 40 | 0.29, 0.26 | 1.7, 1.8 |
+| No sharing | 27.5 | 8.6; 29 | 1.22 | 1.2 |
+| Sharing with one site, a later run | 40.9 | 13; 38 | 0.17 | 1.4 |
+| Cached MooseFS, between the first runs; earlier | 12.1; 5.8, 5.6 | 27; 41 | | 2.6 |
+
+Sharing no longer loses in rate, but the row with one site shows that the noise exceeds the 5% in question. The longest call took 0.9 s with a fifth of
+the hosts paused, 1.0 s with them killed, and 2.6 s with a site killed.
+
 ### A test that failed once
 
 `FailingPeerTest` with slow links failed once, although it has a fixed seed. Its output was not kept, and it passed 120 repetitions on the old code and 400 other
@@ -168,4 +182,10 @@ differ. And the time of a peer's first probe was ignored because of the handshak
 
 ## Open
 
+- **The roofline of one shot** is the hosts' CPU. On half a slice, 80 vCPUs at 0.94 s per task allow 85 tasks/s, of which the run reaches 55%. Tasks wait for serial misses.
+- **A first task** makes 700 to 850 reads from peers in series. At 4.5 ms each that is 3 to 4 s of its median of 5.2 s.
+- **The slowest hosts** start later with sharing on starved VMs. The cause was not isolated.
+- **A killed site** makes its hosts join new, cold groups, and a task then cost 10,600 packets against about 5,000. The new links' handshakes are the suspect.
+- **At 55 MB/s** a site needs 20 s to send the assets once, and its link is full for the whole wave. Its bytes per distinct byte then follow from the task rate.
+- **Forty shots** have not been run since the redirects, and neither have `eight-shots` and `small-cache`.
 - An owner that falsely claims to have waited, and answers probes at once, is not suspended for slow reads. It can delay a read, but not change it.
