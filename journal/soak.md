@@ -45,6 +45,7 @@ The background load was 500 to 3,000 operations per second. Seeds from 106 on ha
 | `c78a868` | 302 | All | 8 | 781,482 | 41 | Passed |
 | `3effbe5` | 303 | All | 7 | 700,757 | 36 | Passed |
 | `f39f584` | 304 | All | 10 | 846,133 | 33 | Passed |
+| `53b182f` | 305 | All | 3 | 360,878 | 23 | Passed |
 
 1. A shard evicted its busy sessions from its cache and stayed overloaded, so one write timed out. `85a55d7` fixed that.
 2. `rowan gc` repeated compaction until a pass moved nothing, which took up to 4 minutes under steady overwrites.
