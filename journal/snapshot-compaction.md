@@ -52,6 +52,8 @@ Age would save 0.4 of 4.3 bytes at equal space, which is under a tenth.
 | History is rewritten. Four steps overlap, and their objects get segments of their own. | 250 s | 330k, 253k | 0.19 s in the last fifth |
 | A cheaper preload of a snapshot's deletion, and a cheaper scan | 600 s | 338k, 280k | 0.55 s |
 | Recent versions of chunks are cached | 240 s | 329k, 313k | 0.14 s |
+| The same, in memory with 8 GiB | 300 s | 337k (363k in the first minute), 303k | 0.15 s |
+| `f39f584`, with the other changes of release 0.3 | 600 s | 310k, 294k | 0.33 s |
 
 1. With the rewrite alone, a busy machine still collapsed after 120 s at 32k writes/s. One step at a time moved 40 to 54 MB/s, and waited
    for a whole round of deletion. The stores' logs then copied 500 MB/s; survivors shared segments with new coded objects.
@@ -65,4 +67,25 @@ Age would save 0.4 of 4.3 bytes at equal space, which is under a tenth.
 The tool's `disk/B` was 7.7 while the logs appended 3.8. It sums `write_bytes` of the processes, and the kernel charges a whole folio for
 each write to it. In a test, appends of 64 KiB to a file that had been written in parts of 512 KiB were charged 8.9 times their size, and
 1.14 times after dropping its pages. The device's own counter showed 4.4 in the same run, with the file system's journal, so the tool now
-prints that too. Streams now prefer spare segments that were written alike, which lowered the charge to about 6 and did not change the rest.
+prints that too. Streams now prefer spare segments that were written alike, which lowered the charge to 5.1 and did not change the rest.
+
+## What remains
+
+- **450k reads/s is missed, and so is it in the first minute.** At 21 µs per operation, the 8 gateways' loops allow 350k
+  ([small-operations.md](small-operations.md)); 294k is 84% of that. The last run kept 95% of its own first minute, but only 87% of the
+  best first minute of the three runs on disk.
+- The rate still halves for up to 8 s after a rotation. Without that it would be about 7% higher. That shorter dip was not profiled.
+- With 8 GiB, the meta servers took 10 µs per operation in the fifth minute, against 25 before. Ten minutes of it were not run again.
+- A pass reads every extent of the changed regions: 5 to 7% of the leader's loop. A queue of recent writes would make that proportional
+  to the writes, which matters for random writes to a much larger file on stores with little free space.
+- Frozen snapshots still keep whole objects, and `rowan gc` and urgent passes skip all objects that snapshots hold.
+
+Single runs in memory on a machine with a load average of 40 to 190. None had an error.
+
+| Load | Result |
+|---|---|
+| 40 minutes, 256 MiB, 8 times that capacity, 5,000 writes/s, a snapshot every 20 s | The full rate. Live bytes (1.25 to 1.39 GB), compaction (12 to 13 MB/s) and the meta servers' share of the CPU time (28 to 30%) had no trend. |
+| 2 GiB, open loop at 25k writes/s and 50k reads/s, 270 s | The full rate at the end, with 0.4% of the arrivals dropped and writes queued for up to 33 s. With only the first changes: 39%, and 43,881 errors. |
+| 2 GiB, only writes, closed loop, 200 s | 68k falling to 22k writes/s while other programs' load tripled. No put was paced, and the longest write took 1 s. |
+| No snapshots: 50% of the disks at 69,000 operations/s; 80% of the usable capacity at 34,500 | The full rates, at 8 and 27 appended bytes per byte, as before |
+| A map of 1 TiB with one change per second | 0.046 cores, as before |
