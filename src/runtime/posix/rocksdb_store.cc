@@ -97,6 +97,15 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
   return options;
 }
 
+// Every read must use these options. Unless it ignores range deletions, an iterator of RocksDB 7.8.3 drops an error at
+// the first block of a table, skips the rest of that level, and reports success. No store has range deletions.
+rocksdb::ReadOptions MakeReadOptions(rocksdb::ReadTier tier) {
+  rocksdb::ReadOptions options;
+  options.read_tier = tier;
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 class RocksDbIterator final : public KeyValueIterator {
  public:
   // With `empty_ranges`, it fails with kWouldBlock at a long run of tombstones that they do not cover.
@@ -108,8 +117,7 @@ class RocksDbIterator final : public KeyValueIterator {
         empty_ranges_(empty_ranges),
         max_range_id_(empty_ranges != nullptr ? empty_ranges->last_id() : 0),
         position_(begin) {
-    rocksdb::ReadOptions options;
-    options.read_tier = tier;
+    rocksdb::ReadOptions options = MakeReadOptions(tier);
     options.max_skippable_internal_keys = empty_ranges != nullptr ? kMaxSkippedKeyCount : 0;
     if (!end_.empty()) {
       options.iterate_upper_bound = &upper_bound_;
@@ -205,10 +213,8 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   Result<std::optional<std::string>> ReadValue(std::string_view key, rocksdb::ReadTier tier) {
-    rocksdb::ReadOptions options;
-    options.read_tier = tier;
     std::optional<std::string> value(std::in_place);
-    const rocksdb::Status status = database_->Get(options, key, &*value);
+    const rocksdb::Status status = database_->Get(MakeReadOptions(tier), key, &*value);
     if (status.IsNotFound()) return std::optional<std::string>();
     ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
     // This tier also reports a table that is not open as a success with an empty value.
@@ -231,7 +237,7 @@ class RocksDbStore final : public KeyValueStore {
 
   void FindEmptyRange(const std::string& begin, const std::string& end) {
     const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = MakeReadOptions(rocksdb::kReadAllTier);
     options.iterate_upper_bound = end.empty() ? nullptr : &upper_bound;
     options.fill_cache = false;
     // The iterator's snapshot must be the state at the announcement.
@@ -247,10 +253,8 @@ class RocksDbStore final : public KeyValueStore {
 
   // Reads only cached blocks. Unlike DB::KeyMayExist, it does not take an error for absence.
   bool IsKnownAbsent(std::string_view key) const {
-    rocksdb::ReadOptions options;
-    options.read_tier = rocksdb::kBlockCacheTier;
     std::string value;
-    return database_->Get(options, key, &value).IsNotFound();
+    return database_->Get(MakeReadOptions(rocksdb::kBlockCacheTier), key, &value).IsNotFound();
   }
 
   Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {

@@ -36,6 +36,61 @@ class RocksDbStoreTest : public PosixFixture {
   std::unique_ptr<KeyValueStore> store_ = *OpenStore();
 };
 
+// Flushes of disjoint key ranges, which compactions move to one level.
+class ManyTablesTest : public RocksDbStoreTest {
+ protected:
+  static constexpr size_t kTableCount = 40;
+  static constexpr size_t kKeysPerTable = 100;
+
+  ManyTablesTest() {
+    for (size_t table_index = 0; table_index < kTableCount; ++table_index) {
+      std::vector<KeyValueUpdate> updates;
+      for (size_t index = table_index * kKeysPerTable; updates.size() < kKeysPerTable; ++index) {
+        updates.push_back({GetKey(index), GenerateBytes(1000, index + 1)});
+      }
+      EXPECT_EQ(RunTask(store_->Write(std::move(updates))), Status());
+      EXPECT_EQ(RunTask(store_->Sync()), Status());
+    }
+    store_.reset();
+  }
+
+  static std::string GetKey(size_t index) { return fmt::format("{:05}", index); }
+};
+
+TEST_F(ManyTablesTest, CachedScanIsCompleteOrFails) {
+  store_ = *OpenStore();
+  // The cache has whole tables, but not those in between.
+  for (size_t table_index = 0; table_index < kTableCount; ++table_index) {
+    if (table_index != 2) {
+      CollectKeys(store_->Scan(GetKey(table_index * kKeysPerTable), GetKey((table_index + 1) * kKeysPerTable - 1)));
+    }
+  }
+  const auto iterator = store_->ScanCached("", "");
+  size_t key_count = 0;
+  for (; iterator->is_valid(); iterator->Next()) ASSERT_EQ(iterator->key(), GetKey(key_count++));
+  EXPECT_EQ(key_count, 2 * kKeysPerTable);
+  EXPECT_EQ(iterator->status().code, ErrorCode::kWouldBlock);
+}
+
+TEST_F(ManyTablesTest, ScanReportsDamageInTheFirstBlockOfEachTable) {
+  size_t table_count = 0;
+  const std::vector<std::string> names = *RunTask(disk().ListDirectory("store"));
+  for (const std::string& name : names) {
+    if (!name.ends_with(".sst")) continue;
+    const std::string copy = fmt::format("copy-{}", ++table_count);
+    std::filesystem::copy(GetPath("store"), GetPath(copy));
+    const std::string path = fmt::format("{}/{}", copy, name);
+    std::string content = ReadHostFile(path);
+    content[100] ^= 1;
+    WriteHostFile(path, content);
+    const auto store = *OpenStore(copy);
+    const auto iterator = store->Scan("", "");
+    for (size_t index = 0; iterator->is_valid(); iterator->Next()) ASSERT_EQ(iterator->key(), GetKey(index++)) << name;
+    EXPECT_EQ(iterator->status().code, ErrorCode::kCorrupt) << name;
+  }
+  EXPECT_GT(table_count, 2);
+}
+
 TEST_F(RocksDbStoreTest, ScansABoundedSnapshot) {
   ASSERT_EQ(RunTask(store_->Write({{"a", "1"}, {"b", ""}, {"c", "3"}, {"\xff", "4"}})), Status());
   const auto snapshot = store_->Scan("b", "");
