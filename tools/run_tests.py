@@ -1,6 +1,7 @@
 """Runs the GoogleTest programs, the SPIN models and the pytest suites, and prints one summary line.
 
-A test that cannot run is reported as skipped. With CI=true, that is a failure.
+A test that cannot run is reported as skipped. With CI=true, that is a failure. The test of a known issue is
+marked with xfail, and is counted apart.
 """
 
 import argparse
@@ -30,11 +31,13 @@ class Outcome:
     passed_count: int = 0
     failed: list[str] = field(default_factory=list)
     skipped: list[str] = field(default_factory=list)
+    expected_failures: list[str] = field(default_factory=list)
 
     def add(self, other: "Outcome") -> None:
         self.passed_count += other.passed_count
         self.failed += other.failed
         self.skipped += other.skipped
+        self.expected_failures += other.expected_failures
 
     def __str__(self) -> str:
         return f"{self.passed_count} passed, {len(self.failed)} failed, {len(self.skipped)} skipped"
@@ -61,7 +64,8 @@ def read_report(path: Path, runner_name: str, exit_status: int) -> Outcome:
         if case.find("failure") is not None or case.find("error") is not None:
             outcome.failed.append(name)
         elif (skip := case.find("skipped")) is not None:
-            outcome.skipped.append(f"{name}: {skip.get('message', '').strip()}")
+            names = outcome.expected_failures if skip.get("type") == "pytest.xfail" else outcome.skipped
+            names.append(f"{name}: {skip.get('message', '').strip()}")
         elif case.get("status") != "notrun":
             outcome.passed_count += 1
     if exit_status != 0 and not outcome.failed:
@@ -158,10 +162,12 @@ def main() -> int:
         print(f"{suite}: {outcome}", flush=True)
         total.add(outcome)
     if os.environ.get("CI") == "true":
-        total = Outcome(total.passed_count, total.failed + [f"could not run: {name}" for name in total.skipped])
-    for label, names in (("SKIPPED", total.skipped), ("FAILED", total.failed)):
+        total.failed += [f"could not run: {name}" for name in total.skipped]
+        total.skipped = []
+    for label, names in (("XFAIL", total.expected_failures), ("SKIPPED", total.skipped), ("FAILED", total.failed)):
         for name in names:
             print(label, name)
+    print(f"Expected failures of known issues: {len(total.expected_failures)}")
     print(f"Tests: {total}")
     return 1 if total.failed else 0
 
