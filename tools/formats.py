@@ -3,8 +3,8 @@
 
     tools/formats.py record    rewrites specs/formats/N.json for the latest feature version N
     tools/formats.py check     fails if a log entry or stored record differs from that file, or if any type is not an
-                               extension of what an earlier file records, or if a released_layout.h differs from
-                               file N - 1
+                               extension of what an earlier file records, or if a layout in a released_layout.h
+                               differs from the file of its version
 
 The compiler keeps the three kinds apart (src/base/formats.h). This tool sees what it cannot: the order of fields and
 enumerators, and a change of a frozen value that was meant only for the wire.
@@ -21,8 +21,10 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 FORMAT_DIRECTORY = REPOSITORY / "specs/formats"
-# Each type, and the header that lists its layout in the previous release (src/raft/released_layout.h).
+# Each type, and the header that lists its layouts in earlier releases (src/raft/released_layout.h).
 LOG_ENTRY_TYPES = {"CatalogEntry": "src/catalog/released_layout.h", "ShardCommand": "src/meta/released_layout.h"}
+# The feature versions that have a layout there.
+LAYOUT_VERSIONS = (2, 3)
 # Messages are read by DecodeMessage. Every other function of these names reads from a disk or from retained memory.
 STORED_TYPE_PATTERN = re.compile(r"\b(?:Decode(?!Message|Response)\w*|Load\w*)<([\w:<>]+)>\(")
 IDENTIFIER_PATTERN = re.compile(r"[\w:]+")
@@ -228,9 +230,11 @@ def compute_layout(definitions: Definitions, entry_type: str) -> dict[str, int]:
     return layout
 
 
-def find_layout_errors(released: Definitions, entry_type: str, header: str) -> Iterator[str]:
+def find_layout_errors(version: int, entry_type: str, header: str) -> Iterator[str]:
+    released = load_definitions(FORMAT_DIRECTORY / f"{version}.json")
+    layout = header.partition(f"Layout{version} =")[2].partition(";")[0]
     expected = {f"Released<{name}, {count}>" for name, count in compute_layout(released, entry_type).items()}
-    actual = set(re.findall(r"Released<[\w:]+, \d+>", header))
+    actual = set(re.findall(r"Released<[\w:]+, \d+>", layout))
     for entry in sorted(expected ^ actual):
         yield f"{LOG_ENTRY_TYPES[entry_type]}: {'add' if entry in expected else 'remove'} {entry}"
 
@@ -250,7 +254,8 @@ def main() -> None:
     errors = [error for path in released_paths
               for error in CompatibilityCheck(load_definitions(path), current).find_errors()]
     for entry_type, path in LOG_ENTRY_TYPES.items():
-        errors += find_layout_errors(load_definitions(released_paths[-1]), entry_type, (REPOSITORY / path).read_text())
+        for version in LAYOUT_VERSIONS:
+            errors += find_layout_errors(version, entry_type, (REPOSITORY / path).read_text())
     if arguments.action == "check":
         errors += find_unrecorded_changes(load_definitions(latest_path), current)
     elif not errors:

@@ -15,11 +15,13 @@ using FeatureVersion = Id<struct FeatureVersionTag>;
 inline constexpr FeatureVersion kFeatureVersion1{1};  // Rowan 0.1.
 inline constexpr FeatureVersion kFeatureVersion2{2};  // Rowan 0.2.
 inline constexpr FeatureVersion kFeatureVersion3{3};  // Rowan 0.3.
-// The lowest at which this build works. It still reads the log entries and records of earlier versions, and the
-// catalog's leader raises the version of such a cluster before it serves.
+inline constexpr FeatureVersion kFeatureVersion4{4};  // Rowan 0.4.
+// The lowest at which this build works, because a cluster of 0.3 has it until its own upgrade is confirmed. This build
+// still reads the log entries and records of earlier versions, and the catalog's leader raises the version of such a
+// cluster before it serves.
 inline constexpr FeatureVersion kMinFeatureVersion = kFeatureVersion2;
 // The highest that this build supports. New clusters start with it.
-inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion3;
+inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion4;
 
 // kNotSupported, with a message that names `feature`, if the cluster's version `actual` is below `required`.
 Status CheckFeatureVersion(FeatureVersion actual, FeatureVersion required, std::string_view feature);

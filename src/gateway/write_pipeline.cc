@@ -73,7 +73,7 @@ Task<Result<PackedData>> WritePipeline::StoreData(const PeerIdentity& peer, Muta
 }
 
 Task<Result<PackedData>> WritePipeline::StoreUpload(const PeerIdentity& peer, ObjectRange range) {
-  const ErrorCode failure_code = peer.runs_previous_release ? ErrorCode::kStaleEpoch : ErrorCode::kUploadMissing;
+  const ErrorCode failure_code = peer.uses_wire_version_2 ? ErrorCode::kStaleEpoch : ErrorCode::kUploadMissing;
   PackedData packed{{range, range.length}, uploads_.ClaimObject(range.object, peer.name)};
   if (packed.reservation == nullptr || range.object.generation != attachment_.generation()) {
     co_return MakeError(failure_code, "object {} is not reserved for {:?}", range.object, peer.name);

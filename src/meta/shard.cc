@@ -55,7 +55,7 @@ Status Shard::CheckStorage() const {
 
 Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation) {
   const FeatureVersion feature_version = std::max(context_.cluster.topology().feature_version, kMinFeatureVersion);
-  Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout>(
+  Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout2, ReleasedShardLayout3>(
       ShardCommand{context_.runtime.GetWallTime(), std::move(operation), feature_version}, feature_version);
   // The caller may have learned of an upgrade before this node has.
   if (!entry.ok()) co_return Status{ErrorCode::kUnavailable, entry.status().message};

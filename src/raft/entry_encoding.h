@@ -7,12 +7,17 @@
 
 namespace rowan {
 
-// Until `feature_version` is the latest, fails with kNotSupported if `command` uses a field, alternative or enumerator
-// outside `ReleasedLayout`, because a member of the previous release could not apply the entry.
-template <typename ReleasedLayout, typename Command>
+// Fails with kNotSupported if `command` uses a field, alternative or enumerator outside the layout of
+// `feature_version`, because a member of that release could not apply the entry.
+template <typename Layout2, typename Layout3, typename Command>
 Result<Buffer> EncodeLogEntry(const Command& command, FeatureVersion feature_version) {
-  if (feature_version >= kLatestFeatureVersion || FitsLayout<ReleasedLayout>(command)) return EncodeToBuffer(command);
-  return CheckFeatureVersion(feature_version, kLatestFeatureVersion, "the request");
+  if (feature_version < kFeatureVersion4 && !FitsLayout<Layout3>(command)) {
+    return CheckFeatureVersion(feature_version, kFeatureVersion4, "the request");
+  }
+  if (feature_version < kFeatureVersion3 && !FitsLayout<Layout2>(command)) {
+    return CheckFeatureVersion(feature_version, kFeatureVersion3, "the request");
+  }
+  return EncodeToBuffer(command);
 }
 
 template <typename Command>

@@ -22,10 +22,15 @@ struct PeerIdentity {
   std::string name;
   Role role = Role::kClient;
   std::string certificate_serial;
-  // Set by the RpcServer for a caller of the previous release, which knows no later alternative or enumerator.
-  bool runs_previous_release = false;
+  // Set by the RpcServer for a caller of release 0.2, which knows no later alternative or enumerator.
+  bool uses_wire_version_2 = false;
   // Set by the RpcServer to what a host claims. It is not verified, and is only for statistics.
   std::string host_name;
+  static constexpr size_t kBaseFieldCount = 5;
+  // The same for release 0.3. A server of 0.3 that relays a call leaves it unset.
+  bool uses_wire_version_3 = false;
+
+  bool RunsEarlierRelease() const { return uses_wire_version_2 || uses_wire_version_3; }
 };
 
 // The sending side of a connection, as its transport sees it.

@@ -202,7 +202,7 @@ def test_log_entries_and_client_state_of_format_version_1_keep_their_meaning(cre
         # The lock is free at once only if the mount has found its predecessor's session in the state directory.
         with (mount / "open").open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 2, "feature_version": 3}
+        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 2, "feature_version": 4}
         assert "open" in cluster.run("volume", "unfinished", "assets").stdout
         for directory in (mount, releases / "current/assets"):
             assert (directory / "only-in-the-log").read_bytes() == expected
@@ -234,7 +234,7 @@ def test_cluster_of_format_version_2_opens_and_upgrades(create_cluster, fuse, na
             with (mount / "saved").open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         check_format_2_content(cluster, mount)
-        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 2, "feature_version": 3}
+        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 2, "feature_version": 4}
         check_format_2_content(cluster, mount)
 
         with expect_errno(errno.EDQUOT):

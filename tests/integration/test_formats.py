@@ -74,9 +74,9 @@ def test_type_of_another_format_does_not_compile(call, refused_type):
         assert "may not be part of" in result.stderr and f"Format, {refused_type}" in result.stderr
 
 
-def test_released_layout_cannot_include_a_new_field():
-    released = formats.load_definitions(formats.list_format_paths()[-2])
+@pytest.mark.parametrize("version", formats.LAYOUT_VERSIONS)
+def test_released_layout_cannot_include_a_new_field(version):
     path = formats.LOG_ENTRY_TYPES["ShardCommand"]
     header = (formats.REPOSITORY / path).read_text().replace("<ShardCommand, 3>", "<ShardCommand, 4>")
-    assert list(formats.find_layout_errors(released, "ShardCommand", header)) == [
+    assert list(formats.find_layout_errors(version, "ShardCommand", header)) == [
         f"{path}: add Released<ShardCommand, 3>", f"{path}: remove Released<ShardCommand, 4>"]

@@ -49,6 +49,17 @@ TEST_F(RpcTest, RefusesAServerOfThePreviousReleaseAfterTheUpgrade) {
   EXPECT_THAT(Call().status().message, HasSubstr("too old for feature version 3"));
 }
 
+TEST_F(RpcTest, ServesServersOfWireVersion3UntilFeatureVersion4) {
+  StartServer();
+  RpcClient old_client(simulator_.runtime(), {.max_wire_version = 3});
+  const auto call = [&](const auto& request) { return simulator_.Run(old_client.Call(kServerAddress, request, 1s)); };
+  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion3));
+  EXPECT_TRUE(call(PrivilegedRequest<Role::kServer>{}).ok());
+  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion4));
+  EXPECT_EQ(call(PrivilegedRequest<Role::kServer>{}).code(), ErrorCode::kNotSupported);
+  EXPECT_TRUE(call(EchoRequest{}).ok());
+}
+
 TEST_F(RpcTest, ServesOnlyHostsOfThePreviousReleaseAfterTheUpgrade) {
   StartServer();
   RpcClient old_client(simulator_.runtime(), {.max_wire_version = kMinWireVersion});
