@@ -10,7 +10,7 @@ import pytest
 
 from harness import wait_until
 from harness.samba import share_directory
-from harness.smb_session import LOGOFF, TREE_DISCONNECT, SmbSession
+from harness.smb_session import ECHO, LOGOFF, TREE_DISCONNECT, SmbSession
 from mount_support import MIB, requires_root, try_lock, wait_for_causes
 
 pytestmark = requires_root
@@ -118,6 +118,31 @@ def test_file_that_a_client_leaves_open_stays_unfinished(shots_cluster, user, op
                 wait_for_causes(shots_cluster, expected_causes, "shots")
             while other_sessions:
                 other_sessions.pop().connection.close()
+
+
+def test_close_that_waits_for_a_write_finishes_the_file(shots_cluster):
+    """smbd executes such a close with the credentials of its last request, which are root's for an ECHO."""
+    with share_directory(shots_cluster, shots_cluster.mount("shots").path) as client:
+        session = SmbSession(client.port, os.urandom(16))
+        with session.connection:
+            for index in range(10):
+                session.start_write(file_id := session.create_file(str(index)), bytes(65536))
+                session.start_close(file_id)
+                session.start_request(ECHO)
+                for _ in range(3):
+                    session.receive_reply()
+            wait_for_causes(shots_cluster, {}, "shots")
+
+
+@pytest.mark.xfail(reason="KB16: the close of a crashed application is a regular SMB CLOSE", raises=AssertionError)
+def test_file_of_a_crashed_application_is_not_released(cluster, fuse):
+    cluster.run("volume", "create", "assets")
+    with share_directory(cluster, cluster.mount("assets").path) as client:
+        session = SmbSession(client.port, os.urandom(16))
+        with session.connection:
+            session.write_file(file_id := session.create_file("texture"), b"first half")
+            session.close_file(file_id)  # What the client's operating system sends for the application.
+            assert cluster.run("release", "publish", "assets", check=False).returncode != 0
 
 
 def close_share(client):

@@ -5,6 +5,7 @@ import socket
 import struct
 
 NEGOTIATE, SESSION_SETUP, LOGOFF, TREE_CONNECT, TREE_DISCONNECT, CREATE, CLOSE, WRITE = 0, 1, 2, 3, 4, 5, 6, 9
+ECHO = 13
 # Protocol, header size, credit charge, status, command, credit request, message id, tree id and session id.
 HEADER = struct.Struct("<4sHHIHH8xQ4xIQ16x")
 STATUS_PENDING, STATUS_MORE_PROCESSING_REQUIRED = 0x103, 0xC0000016
@@ -45,15 +46,21 @@ class SmbSession:
 
     def send_request(self, command: int, body: bytes = struct.pack("<H2x", 4)) -> bytes:
         """Returns the body of the reply. The default `body` is that of a command without parameters."""
-        message = HEADER.pack(b"\xfeSMB", HEADER.size, 1, 0, command, 1, self.message_id, self.tree_id,
+        self.start_request(command, body)
+        return self.receive_reply()
+
+    def start_request(self, command: int, body: bytes = struct.pack("<H2x", 4)) -> None:
+        message = HEADER.pack(b"\xfeSMB", HEADER.size, 1, 0, command, 4, self.message_id, self.tree_id,
                               self.session_id) + body
         self.message_id += 1
         self.connection.sendall(len(message).to_bytes(4, "big") + message)
+
+    def receive_reply(self) -> bytes:
         status = STATUS_PENDING
         while status == STATUS_PENDING:
             length = int.from_bytes(self.connection.recv(4, socket.MSG_WAITALL), "big")
             reply = self.connection.recv(length, socket.MSG_WAITALL)
-            _, _, _, status, *_, tree_id, self.session_id = HEADER.unpack_from(reply)
+            _, _, _, status, command, *_, tree_id, self.session_id = HEADER.unpack_from(reply)
         if status not in (0, STATUS_MORE_PROCESSING_REQUIRED):
             raise OSError(f"SMB command {command} failed with status {status:#x}")
         if command == TREE_CONNECT:
@@ -72,7 +79,15 @@ class SmbSession:
         return self.send_request(CREATE, fields + name)[64:80]
 
     def write_file(self, file_id: bytes, data: bytes) -> None:
-        self.send_request(WRITE, struct.pack("<HHI8x16s16x", 49, HEADER.size + 48, len(data), file_id) + data)
+        self.start_write(file_id, data)
+        self.receive_reply()
+
+    def start_write(self, file_id: bytes, data: bytes) -> None:
+        self.start_request(WRITE, struct.pack("<HHI8x16s16x", 49, HEADER.size + 48, len(data), file_id) + data)
 
     def close_file(self, file_id: bytes) -> None:
-        self.send_request(CLOSE, struct.pack("<H6x16s", 24, file_id))
+        self.start_close(file_id)
+        self.receive_reply()
+
+    def start_close(self, file_id: bytes) -> None:
+        self.start_request(CLOSE, struct.pack("<H6x16s", 24, file_id))

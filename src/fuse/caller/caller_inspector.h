@@ -2,6 +2,7 @@
 // behavior without it. ProcInspector reads them from /proc, and the simulator has its own.
 #pragma once
 
+#include <memory>
 #include <set>
 
 #include "fuse/caller/call_layout.h"
@@ -36,6 +37,13 @@ struct EntryName {
   InodeId directory_inode;  // Set if the name may be that of a working directory.
 };
 
+class ProcessMonitor {
+ public:
+  virtual ~ProcessMonitor() = default;
+  // As CallerInspector::IsBeingKilled. Since Linux 6.15 it also answers after the process has been reaped.
+  virtual bool WasKilled() const = 0;
+};
+
 class CallerInspector {
  public:
   virtual ~CallerInspector() = default;
@@ -61,11 +69,16 @@ class CallerInspector {
   virtual bool IsWaitingForPage(pid_t thread_id) = 0;
   // Those that are pending and not blocked. Bit N - 1 is signal N.
   virtual uint64_t FindSignals(pid_t thread_id) = 0;
+  // Whether it is exiting because of a signal, or with a status that a signal handler may have chosen.
   virtual bool IsBeingKilled(pid_t thread_id) = 0;
+  // For a thread that IsBeingKilled: whether that is the usual end of a pipeline's stage or of a pool's forked worker.
+  virtual bool IsRoutineKill(pid_t thread_id) = 0;
   virtual bool HasExited(pid_t thread_id) = 0;
 
   // Its process, whose id is 0 if it is unknown.
   virtual pid_t FindProcess(pid_t thread_id) = 0;
+  // May return null.
+  virtual std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) = 0;
   virtual bool IsUnmountCommand(pid_t thread_id) = 0;
   // The inode numbers of the TCP sockets of an smbd. Empty for another program.
   virtual std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) = 0;

@@ -9,6 +9,7 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxCallFileCount = 64;
+constexpr size_t kMaxSharedMonitorCount = 4096;
 
 // Each line of the map has the first id inside the namespace, the first id in the reader's, and a count.
 bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
@@ -39,7 +40,8 @@ ProcInspector::ProcInspector(PosixRuntime& runtime)
     : runtime_(runtime),
       entry_scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
                    std::bind_front(ScanForEntries, std::ref(runtime))),
-      call_files_(kMaxCallFileCount) {}
+      call_files_(kMaxCallFileCount),
+      process_monitors_(kMaxSharedMonitorCount) {}
 
 std::optional<CallerCredentials> ProcInspector::FindCredentials(pid_t thread_id) {
   const std::string status = ReadProcessFile(thread_id, "status");
@@ -68,13 +70,6 @@ bool ProcInspector::IsWaitingForPage(pid_t thread_id) {
 
 uint64_t ProcInspector::FindSignals(pid_t thread_id) {
   return ReadProcessStatus(thread_id).value_or(ProcessStatus{}).deliverable_signals;
-}
-
-// do_exit sets the exit code, then drops the address space, and then closes the files.
-bool ProcInspector::IsBeingKilled(pid_t thread_id) {
-  // Reading `stat` takes a lock that execve holds while it waits for a FLUSH. A thread that has no address space is
-  // exiting, so its process is not in that part of execve.
-  return ReadProcessFile(thread_id, "statm").starts_with("0 ") && ReadExitSignal(thread_id) != 0;
 }
 
 // Signal 0 only tests whether the thread is the first of its process, which spares most callers a read of /proc.

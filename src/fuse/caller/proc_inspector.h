@@ -32,8 +32,10 @@ class ProcInspector final : public CallerInspector {
   bool IsWaitingForPage(pid_t thread_id) override;
   uint64_t FindSignals(pid_t thread_id) override;
   bool IsBeingKilled(pid_t thread_id) override;
+  bool IsRoutineKill(pid_t thread_id) override;
   bool HasExited(pid_t thread_id) override { return HasThreadExited(thread_id); }
   pid_t FindProcess(pid_t thread_id) override;
+  std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) override;
   bool IsUnmountCommand(pid_t thread_id) override;
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) override;
   bool MayBeSambaCleanup(pid_t process_id) override;
@@ -50,6 +52,7 @@ class ProcInspector final : public CallerInspector {
   PosixRuntime& runtime_;
   Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
+  LruCache<pid_t, std::weak_ptr<ProcessMonitor>> process_monitors_;
 };
 
 }  // namespace rowan

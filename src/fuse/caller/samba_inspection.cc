@@ -45,19 +45,10 @@ std::set<uint64_t> ListTcpSockets(pid_t process_id) {
   return inodes;
 }
 
-// An administrator's message makes smbd close files with the credentials of its client's last request, so only the call
-// stack differs from a CLOSE. Returns true if the stack cannot be read.
-bool HasCleanupOnStack(pid_t process_id) {
-  // The function that closes a file without a CLOSE, and then its callers for a share, a session and a single file.
-  static constexpr std::array<std::string_view, 4> kFunctionNames = {"close_file_free", "close_cnum", "file_close_user",
-                                                                     "msg_close_file"};
-  const auto names = FindFunctionsOnStack(process_id, "/libsmbd-base", kFunctionNames);
-  if (!names.ok()) {
-    LogWarning("a file that smbd has closed stays unfinished: {}", names.status());
-    return true;
-  }
-  return std::any_of(std::ranges::find(*names, kFunctionNames[0]), names->end(),
-                     [](std::string_view name) { return name != kFunctionNames[0]; });
+// smbd executes a client's CLOSE with that client's credentials, which have a supplementary group even for root. It
+// cleans up as root without any.
+bool AreCleanupCredentials(const std::optional<CallerCredentials>& credentials) {
+  return credentials && credentials->user_id == 0 && credentials->group_ids.empty();
 }
 
 }  // namespace
@@ -66,11 +57,24 @@ std::optional<std::set<uint64_t>> ProcInspector::ListSambaSockets(pid_t process_
   return IsSambaServer(process_id) ? std::optional(ListTcpSockets(process_id)) : std::nullopt;
 }
 
+// The credentials alone decide nothing: an administrator's message closes files with those of the client's last
+// request, and so does a CLOSE that has waited for a write.
 bool ProcInspector::MayBeSambaCleanup(pid_t process_id) {
-  const std::optional<CallerCredentials> credentials = FindCredentials(process_id);
-  // smbd executes a client's CLOSE with that client's credentials, which have a supplementary group even for root. It
-  // cleans up as root without any.
-  return (credentials && credentials->user_id == 0 && credentials->group_ids.empty()) || HasCleanupOnStack(process_id);
+  // The function of every close, the one that calls it without a CLOSE, and the latter's callers for a share, a session
+  // and a single file.
+  static constexpr std::array<std::string_view, 5> kFunctionNames = {"close_file_smb", "close_file_free", "close_cnum",
+                                                                     "file_close_user", "msg_close_file"};
+  const auto names = FindFunctionsOnStack(process_id, "/libsmbd-base", kFunctionNames);
+  if (!names.ok()) {
+    LogWarning("a file that smbd has closed stays unfinished: {}", names.status());
+    return true;
+  }
+  const auto cleanup_call = std::ranges::find(*names, kFunctionNames[1]);
+  if (AreCleanupCredentials(FindCredentials(process_id))) {
+    return cleanup_call != names->end() || std::ranges::count(*names, kFunctionNames[0]) == 0;
+  }
+  return std::any_of(cleanup_call, names->end(),
+                     [](std::string_view name) { return name != kFunctionNames[0] && name != kFunctionNames[1]; });
 }
 
 }  // namespace rowan

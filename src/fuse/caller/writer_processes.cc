@@ -29,7 +29,8 @@ void WriterProcesses::AddWriter(CallerInspector& inspector, pid_t thread_id) {
 void WriterProcesses::AddMapper(CallerInspector& inspector, pid_t thread_id) {
   if (thread_id == 0) return;
   AddWriter(inspector, thread_id);
-  AddId(inspector, mapper_thread_ids, thread_id);
+  // A worker thread may end before its process does.
+  if (const pid_t process_id = inspector.FindProcess(thread_id)) AddId(inspector, mapper_thread_ids, process_id);
 }
 
 bool WriterProcesses::RecordClose(CallerInspector& inspector, pid_t thread_id) {

@@ -31,8 +31,8 @@ struct WriterProcesses {
   bool HasKilledMapper(CallerInspector& inspector) const;
 
   std::set<pid_t> process_ids;
-  std::set<pid_t> mapper_thread_ids;
-  pid_t last_thread_id = 0;  // Spares consecutive writes of one thread a read of /proc.
+  std::set<pid_t> mapper_thread_ids;  // The first thread of each process.
+  pid_t last_thread_id = 0;           // Spares consecutive writes of one thread a read of /proc.
   SambaWriters samba;
 };
 

@@ -1,5 +1,6 @@
 // The handlers of LiveFileSystem that open, close and lock files. The kernel sends RELEASE only after all other
 // requests on a handle have ended, so FindOpenFile finds the file of any request that names a handle.
+#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 
 #include "fuse/caller/caller.h"
@@ -11,6 +12,9 @@ namespace {
 // Each further attempt needs another host to have created and removed the name in between.
 constexpr int kMaxCreateAttemptCount = 64;
 constexpr Duration kShutdownTimeout = 5s;
+constexpr Duration kCloseRetryInterval = 1s;
+// The time in which the INTERRUPT follows the FLUSH of a thread that has a signal pending.
+constexpr Duration kInterruptDelay = 10ms;
 
 bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -79,8 +83,11 @@ void LiveFileSystem::InheritOpenFiles() {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
       kernel_permissions_.AddHandle(file->inode(), handle);
     }
-    if (connection().fails_inherited_requests()) file->RecordFailure(UnfinishedCause::kWriteFailed);
-    if (file->has_handles()) open_files_[file->inode()] = file;
+    if (connection().fails_inherited_requests() && file->has_handles()) {
+      file->RecordFailure(UnfinishedCause::kWriteFailed);
+    }
+    open_files_[file->inode()] = file;
+    if (!file->has_handles()) ForgetFileIfClosed(*file);
   }
 }
 
@@ -108,7 +115,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     const Result<Attributes> created = co_await MutateInode(request, creation);
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
-      if (creation.is_open_for_writing) handle.file().MarkUnfinished(fuse_req_ctx(request)->pid);
+      if (creation.is_open_for_writing) handle.file().RecordCreation(fuse_req_ctx(request)->pid);
       privileges_.RecordCreation(*created);
       co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);
     }
@@ -166,7 +173,9 @@ Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Att
                              .sets_modification_time_to_now = true,
                              .is_open_for_writing = IsOpenForWriting(file.inode),
                              .clears_privilege_bits = clears_privilege_bits};
-  co_return co_await CommitAttributes(request, change);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CommitAttributes(request, change));
+  if (change.is_open_for_writing) FindOpenFile(file.inode.value())->ExpectDescriptor();
+  co_return attributes;
 }
 
 Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, SetAttributes change) {
@@ -178,16 +187,28 @@ Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, Se
     handle.emplace(*this, change.inode, O_WRONLY);
     change.is_open_for_writing = true;
   }
-  if (open_file && change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
-  if (open_file && change.size == 0) open_file->ClearFailure();
+  const bool marks_file = open_file && change.is_open_for_writing;
+  if (marks_file) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
+  // An open that fails sends no FLUSH, and its truncation may still apply.
+  absl::Cleanup on_unknown_outcome = [&] {
+    if (marks_file) open_file->RecordFailure(UnfinishedCause::kWriteFailed);
+  };
+  const Result<Attributes> attributes = co_await MutateInode(request, change);
+  if (attributes.code() != ErrorCode::kOutcomeUnknown) std::move(on_unknown_outcome).Cancel();
+  if (attributes.ok() && open_file && change.size == 0) open_file->ClearFailure();
   co_return attributes;
 }
 
 // FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
 Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
-  open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid);
+  open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid, file.fh);
+  // /proc does not show a process outside this PID namespace. But the signal that has killed it stays pending while it
+  // exits, unless that signal dumps core.
+  if (fuse_req_ctx(request)->pid == 0 && open_file->is_unfinished() && open_file->IsWritable(file.fh)) {
+    co_await runtime().Sleep(kInterruptDelay);
+    if (fuse_req_interrupted(request) != 0) open_file->RecordFailure(UnfinishedCause::kWriterKilled);
+  }
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
   if (!open_file->IsWritable(file.fh)) co_return ReplySuccess(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
@@ -222,7 +243,36 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   if (!file->has_writable_handles()) {
     baselines_.ForgetFile(inode);
   }
-  if (!file->has_handles()) open_files_.erase(inode);
+  ForgetFileIfClosed(*file);
+}
+
+void LiveFileSystem::ForgetFileIfClosed(const OpenFile& file) {
+  const InodeId inode = file.inode();
+  if (file.has_pending_close()) {
+    refused_closes_.insert(inode);
+    if (close_retries_.size() > 0) return;
+    const uint64_t request_id = std::exchange(current_task_context, 0);
+    close_retries_.Spawn(RepeatRefusedCloses());
+    current_task_context = request_id;
+  } else if (!file.has_handles() && FindOpenFile(inode.value()).get() == &file) {
+    open_files_.erase(inode);
+  }
+}
+
+// A demotion or the loss of the write grant can last for days, so no RELEASE waits for its end. Either refuses all
+// closes alike, so one attempt per interval suffices.
+Task<> LiveFileSystem::RepeatRefusedCloses() {
+  for (InodeId inode; !refused_closes_.empty();) {
+    const auto next = refused_closes_.upper_bound(inode);
+    inode = next != refused_closes_.end() ? *next : *refused_closes_.begin();
+    const auto file = FindOpenFile(inode.value());
+    if (file && !(co_await file->Finish()).ok()) {
+      co_await runtime().Sleep(kCloseRetryInterval);
+      continue;
+    }
+    refused_closes_.erase(inode);
+    if (file) ForgetFileIfClosed(*file);
+  }
 }
 
 Task<Status> LiveFileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file,
@@ -286,13 +336,12 @@ Task<Status> LiveFileSystem::FlushOpenFiles() {
 Task<Status> LiveFileSystem::Shutdown() {
   co_await JoinWithTimeout(runtime(), handle_removals_, kShutdownTimeout);
   handle_removals_.Cancel();
+  close_retries_.Cancel();
   const Status flush_status = co_await FlushOpenFiles();
   // A forced unmount ends the connection just as a regular one does, so only a RELEASE proves that a file was closed.
   const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
   TaskGroup closes;
-  for (const auto& [inode, file] : open_files_) {
-    if (!file->has_writable_handles()) closes.Spawn(finish(*file));
-  }
+  for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file));
   co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
   co_return flush_status;
 }

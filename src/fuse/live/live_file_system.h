@@ -101,11 +101,24 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> ReleaseFile(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> SaveChanges(fuse_req_t request, OpenFile& file, uint64_t handle);
   Task<> RemoveHandle(InodeId inode, uint64_t handle);
+  // Forgets `file` once it has no handle and the volume has accepted its close.
+  void ForgetFileIfClosed(const OpenFile& file);
+  Task<> RepeatRefusedCloses();
   Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range) override;
   Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
                             int waits) override;
   Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) override;
   Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
+
+  // Changes through a handle: live_change_handlers.cc.
+  Task<Status> RunChange(fuse_ino_t node, pid_t thread_id, ChangeKind kind, Task<Status> handler);
+  Task<Status> RunWrite(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
+  Task<Status> RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                             fuse_file_info file);
+  Task<Status> RunCopy(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
+                       fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length, int flags);
+  Task<Status> RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
+                                  fuse_file_info file);
 
   // Data: live_data_handlers.cc.
   Task<> RecordExtension(fuse_ino_t node);
@@ -150,6 +163,8 @@ class LiveFileSystem final : public FileSystem {
   std::optional<SplitReads> split_reads_;
   std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
+  std::set<InodeId> refused_closes_;
+  TaskGroup close_retries_;
   TaskGroup handle_removals_;
 };
 

@@ -14,11 +14,21 @@ constexpr Duration kMaxLockPollInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
 // No caller waits for a CloseFile, but a commit of its own would delay the caller's next one.
 constexpr Duration kMaxFinishDelay = 5ms;
+// A file that is reopened at once keeps a mark of up to this age, which saves a commit. An older mark must end, or a
+// drain could never stop that writer.
+constexpr Duration kMaxContinuedMarkAge = 100ms;
 // The other host may be waiting for a lock of this one.
 constexpr Duration kMappingLockTimeout = 30s;
 
 bool MaySucceedLater(const Status& status) {
   return IsRetryable(status.code) || status.code == ErrorCode::kOutcomeUnknown || status.code == ErrorCode::kFenced;
+}
+
+// Whether programs repeat a call that has failed with `error`, or do its work with `write`.
+bool HasFallback(ChangeKind kind, const Status& error) {
+  return error.code == ErrorCode::kInterrupted ||
+         (kind == ChangeKind::kAllocation && error.code == ErrorCode::kNotSupported) ||
+         (kind == ChangeKind::kCopy && error.code == ErrorCode::kInvalidArgument);
 }
 
 }  // namespace
@@ -31,6 +41,18 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
   state_ = record.Load<State>();
   record_ = std::move(record);
   is_page_cached_ = true;
+  for (const auto& [handle, is_writable] : state_.handles) {
+    if (!is_writable) continue;
+    for (const pid_t thread_id : state_.writers.mapper_thread_ids) unclosed_writers_.AddMapper(thread_id, handle);
+  }
+  if (!has_writable_handles()) BeginClose();
+}
+
+void OpenFile::RetainState() {
+  const std::optional<UnfinishedCause> failure =
+      std::exchange(state_.failure, std::max(state_.failure, provisional_failure_));
+  record_.Store(state_);
+  state_.failure = failure;
 }
 
 void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
@@ -50,13 +72,14 @@ bool OpenFile::IsWritable(uint64_t handle) const {
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
   const bool was_writable = std::exchange(state_.handles[handle], false);
   state_.failed_handles.erase(handle);
-  if (was_writable && state_.writers.HasKilledMapper(inspector_)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (was_writable && unclosed_writers_.RecordRelease(handle)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (!has_writable_handles()) BeginClose();
   while (MaySucceedLater(co_await RemoveHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
-  if (was_writable && state_.is_unfinished && !has_writable_handles()) {
-    co_await client_.WaitForNextMutation(kMaxFinishDelay);
-  }
-  // A successor that repeats the RELEASE finds the handle read-only.
-  while ((was_writable || state_.is_unfinished) && !has_writable_handles() && MaySucceedLater(co_await Finish())) {
+  if (was_writable && has_pending_close_) co_await client_.WaitForNextMutation(kMaxFinishDelay);
+  while (has_pending_close_) {
+    const Status status = co_await Finish();
+    if (!status.ok()) LogWarning("cannot mark inode {} as finished: {}", inode(), status);
+    if (!MaySucceedLater(status)) break;
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
@@ -77,15 +100,63 @@ Task<Status> OpenFile::RemoveHandleLocks(uint64_t handle) {
 }
 
 Task<> OpenFile::BeginChange(pid_t thread_id) {
+  if (has_pending_close_ && finish_mutex_.available() > 0 && runtime_.Now() >= mark_time_ + kMaxContinuedMarkAge) {
+    // The close belongs to no request. Otherwise a repeated append would take its journal entry for its own.
+    const uint64_t request_id = std::exchange(current_task_context, 0);
+    closes_.Spawn([](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); }(*this));
+    current_task_context = request_id;
+    co_await closes_.Join();
+  }
   if (finish_mutex_.available() == 0) const auto permit = co_await finish_mutex_.Acquire();
   MarkUnfinished(thread_id);
   if (thread_id == 0 && state_.writers.HasKilledMapper(inspector_)) RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
+Task<Status> OpenFile::RunChange(pid_t thread_id, ChangeKind kind, Task<Status> change) {
+  absl::Cleanup on_failure = [this] {
+    MarkUnfinished(/*thread_id=*/0);
+    RecordFailure(UnfinishedCause::kWriteFailed);
+  };
+  co_await BeginChange(thread_id);
+  is_opening_ = false;
+  const Status status = co_await change;
+  if (status.ok() && (kind == ChangeKind::kWrite || kind == ChangeKind::kCopy)) {
+    awaits_first_data_ = false;
+    if (std::exchange(provisional_failure_, std::nullopt)) RetainState();
+  }
+  // A program may reserve more space than it needs, and continue without it.
+  const bool is_provisional = kind == ChangeKind::kAllocation && status.code == ErrorCode::kQuotaExceeded;
+  if (is_provisional) RecordProvisionalFailure(UnfinishedCause::kWriteFailed);
+  if (status.ok() || is_provisional || HasFallback(kind, status)) std::move(on_failure).Cancel();
+  co_return status;
+}
+
 void OpenFile::MarkUnfinished(pid_t thread_id) {
-  state_.is_unfinished = true;
-  if (thread_id != 0) state_.writers.AddWriter(inspector_, thread_id);
+  if (!std::exchange(state_.is_unfinished, true)) mark_time_ = runtime_.Now();
+  has_pending_close_ = false;
+  if (thread_id != 0) {
+    state_.writers.AddWriter(inspector_, thread_id);
+    unclosed_writers_.AddWriter(thread_id);
+  }
   RetainState();
+}
+
+void OpenFile::RecordCreation(pid_t thread_id) {
+  MarkUnfinished(thread_id);
+  ExpectDescriptor();
+  awaits_first_data_ = true;
+}
+
+void OpenFile::RecordProvisionalFailure(UnfinishedCause cause) {
+  provisional_failure_ = std::max<std::optional<UnfinishedCause>>(provisional_failure_, cause);
+  RetainState();
+}
+
+void OpenFile::BeginClose() {
+  if (std::exchange(is_opening_, false)) RecordFailure(UnfinishedCause::kWriteFailed);
+  if (const auto cause = std::exchange(provisional_failure_, std::nullopt)) RecordFailure(*cause);
+  awaits_first_data_ = false;
+  has_pending_close_ = state_.is_unfinished;
 }
 
 void OpenFile::RecordFailure(UnfinishedCause cause) {
@@ -95,13 +166,15 @@ void OpenFile::RecordFailure(UnfinishedCause cause) {
 
 void OpenFile::ClearFailure() {
   state_.failure.reset();
+  provisional_failure_.reset();
+  awaits_first_data_ = has_writable_handles();
   state_.failed_handles.clear();
   RetainState();
 }
 
 void OpenFile::FailHandles() {
   for (const auto& [handle, is_writable] : state_.handles) state_.failed_handles.insert(handle);
-  RetainState();
+  RecordFailure(UnfinishedCause::kWriteBackFailed);  // The client forgets the loss even if the close is refused.
 }
 
 Status OpenFile::CheckHandle(uint64_t handle) const {
@@ -114,25 +187,33 @@ Status OpenFile::CheckAllHandles() const {
   return state_.failed_handles.empty() ? Status{} : CheckHandle(*state_.failed_handles.begin());
 }
 
-void OpenFile::RecordDescriptorClose(pid_t thread_id) {
-  if (state_.is_unfinished && state_.writers.RecordClose(inspector_, thread_id)) {
-    RecordFailure(UnfinishedCause::kWriterKilled);
+void OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle) {
+  if (!state_.is_unfinished) return;
+  if (state_.writers.RecordClose(inspector_, thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (!IsWritable(handle)) return;
+  is_opening_ = false;
+  unclosed_writers_.RecordClose(thread_id);
+  // A process that has inherited an empty file may be the one that was to write it.
+  if (awaits_first_data_ && inspector_.IsBeingKilled(thread_id) && !inspector_.IsRoutineKill(thread_id)) {
+    RecordProvisionalFailure(UnfinishedCause::kWriterKilled);
   }
 }
 
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
-  if (IsWritable(handle)) state_.writers.AddMapper(inspector_, thread_id);
+  if (!IsWritable(handle)) return;
+  state_.writers.AddMapper(inspector_, thread_id);
+  unclosed_writers_.AddMapper(thread_id, handle);
   RetainState();
 }
 
 Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
-  if (!state_.is_unfinished) co_return Status{};
+  if (!has_pending_close_) co_return Status{};
   const auto result = co_await client_.Mutate(CloseFile{inode(), state_.failure});
-  if (!result.ok() && result.code() != ErrorCode::kStale) {
-    LogWarning("cannot mark inode {} as finished: {}", inode(), result.status());
-    co_return result.status();
-  }
+  const bool is_file_deleted = result.code() == ErrorCode::kStale || result.code() == ErrorCode::kNotFound;
+  if (!result.ok() && !is_file_deleted) co_return result.status();
+  // A change that was cancelled while it waited for this close has left a failure for the next one.
+  if (!std::exchange(has_pending_close_, false)) co_return Status{};
   state_.is_unfinished = false;
   state_.failure.reset();
   RetainState();
@@ -152,14 +233,10 @@ Task<> OpenFile::UnchargeIfNameless() {
 
 Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer) {
   co_await BeginChange(thread_id);
-  absl::Cleanup on_failure = [this] { RecordFailure(UnfinishedCause::kWriteFailed); };
   const Result<MutationResult> result =
       co_await (may_buffer ? client_.WriteBuffered(write, std::move(data)) : client_.Write(write, std::move(data)));
   if (result.ok()) RecordResult(*result);
-  const Status status = result.status();
-  // The caller repeats a conditional write.
-  if (status.ok() || status.code == ErrorCode::kConflict) std::move(on_failure).Cancel();
-  co_return status;
+  co_return result.status();
 }
 
 Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {

@@ -6,10 +6,13 @@
 #include <utility>
 
 #include "client/volume_client.h"
+#include "fuse/caller/unclosed_writers.h"
 #include "fuse/caller/writer_processes.h"
 #include "fuse/device/kernel.h"
 
 namespace rowan {
+
+enum class ChangeKind : uint8_t { kWrite, kCopy, kAllocation, kTruncation };
 
 class OpenFile {
  public:
@@ -30,18 +33,25 @@ class OpenFile {
   // Call it before each change through a handle: the volume then counts the file as unfinished until Finish (I17).
   // `thread_id` is the caller, or 0 for the kernel's own writes of pages.
   Task<> BeginChange(pid_t thread_id);
-  // For a file that `thread_id` has created unfinished.
-  void MarkUnfinished(pid_t thread_id);
+  // Calls BeginChange and runs `change`. Its error or cancellation keeps the file unfinished beyond Finish, unless
+  // programs answer that error with another call.
+  Task<Status> RunChange(pid_t thread_id, ChangeKind kind, Task<Status> change);
+  // For a file that `thread_id` has created unfinished. It includes ExpectDescriptor.
+  void RecordCreation(pid_t thread_id);
+  // Call it when an open has changed the file. That call can still fail, and then sends no FLUSH.
+  void ExpectDescriptor() { is_opening_ = true; }
   bool is_unfinished() const { return state_.is_unfinished; }
+  // Whether the last writable handle has gone, and the volume does not know yet.
+  bool has_pending_close() const { return has_pending_close_; }
   // Keeps the file unfinished beyond Finish.
   void RecordFailure(UnfinishedCause cause);
   // Call it after a truncation to zero, which leaves nothing of what was cut short.
   void ClearFailure();
   // Call it when `thread_id` closes a descriptor or faults a page in through `handle`, so that the death of a writer is
   // noticed.
-  void RecordDescriptorClose(pid_t thread_id);
+  void RecordDescriptorClose(pid_t thread_id, uint64_t handle);
   void RecordPageFault(pid_t thread_id, uint64_t handle);
-  // Tells the volume that the writing has ended, and whether it was cut short.
+  // If has_pending_close, tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
   // For the result of a change of this file.
   void RecordResult(const MutationResult& result);
@@ -97,7 +107,11 @@ class OpenFile {
   };
 
   // Call it after each change of `state_`.
-  void RetainState() { record_.Store(state_); }
+  void RetainState();
+  void MarkUnfinished(pid_t thread_id);
+  void RecordProvisionalFailure(UnfinishedCause cause);
+  // Call it when no writable handle is left.
+  void BeginClose();
   Task<Status> RemoveHandleLocks(uint64_t handle);
   // These require `lock_mutex_`.
   Task<Status> CommitLock(FileLock lock);
@@ -110,6 +124,13 @@ class OpenFile {
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool is_page_cached_ = false;
   bool is_nameless_ = false;
+  UnclosedWriters unclosed_writers_{inspector_};
+  // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
+  std::optional<UnfinishedCause> provisional_failure_;
+  bool is_opening_ = false;         // See ExpectDescriptor.
+  bool awaits_first_data_ = false;  // Since a creation or a truncation to zero.
+  bool has_pending_close_ = false;
+  TimePoint mark_time_;  // When `state_.is_unfinished` was set.
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};
 
@@ -117,6 +138,7 @@ class OpenFile {
   Semaphore lock_mutex_{1};
   LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
+  TaskGroup closes_;
 };
 
 }  // namespace rowan

@@ -26,7 +26,7 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
   using enum Use;
   fuse_lowlevel_ops operations{.lookup = Forward<&FileSystem::Lookup, kRead>,
                                .getattr = Forward<&FileSystem::GetAttributes, kInspection>,
-                               .setattr = Forward<&LiveFileSystem::ChangeAttributes, kChange>,
+                               .setattr = Forward<&LiveFileSystem::RunAttributeChange, kChange>,
                                .readlink = Forward<&FileSystem::ReadSymlink, kRead>,
                                .mknod = Forward<&LiveFileSystem::MakeNode, kChange>,
                                .mkdir = Forward<&LiveFileSystem::MakeDirectory, kChange>,
@@ -45,7 +45,7 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .getlk = Forward<&FileSystem::TestRangeLock, kRead>,
                                .setlk = Forward<&FileSystem::SetRangeLock, kHandleChange>,
                                .flock = Forward<&FileSystem::SetFlock, kHandleChange>,
-                               .fallocate = Forward<&LiveFileSystem::Allocate, kChange>,
+                               .fallocate = Forward<&LiveFileSystem::RunAllocation, kChange>,
                                .lseek = Forward<&FileSystem::Seek, kRead>};
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
     FromRequest(request).snapshots_.Forget(node, static_cast<int64_t>(lookup_count));
@@ -83,7 +83,7 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
     Forward<&LiveFileSystem::WriteXattr, kChange>(request, node, name, std::string(value, size), flags);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t size, auto... arguments) {
-    Forward<&LiveFileSystem::Write, kChange>(request, node, Buffer::Copy({data, size}), arguments...);
+    Forward<&LiveFileSystem::RunWrite, kChange>(request, node, Buffer::Copy({data, size}), arguments...);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
     Forward<&LiveFileSystem::MakeSymlink, kChange>(request, directory, name, target);
@@ -99,7 +99,7 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t offset, fuse_file_info* file,
                                   fuse_ino_t target, auto... rest) {
     if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
-    Forward<&LiveFileSystem::CopyFileRange, kChange>(request, source, offset, file, target, rest...);
+    Forward<&LiveFileSystem::RunCopy, kChange>(request, source, offset, file, target, rest...);
   };
 }
 

@@ -1,0 +1,112 @@
+// Tells whether a signal has ended a process, directly or through its handler (I17).
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+
+#include "fuse/caller/proc_inspector.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kFlagsField = 9;
+constexpr size_t kExitStatusField = 52;
+constexpr uint64_t kForkedWithoutExecFlag = 0x40;  // PF_FORKNOEXEC.
+constexpr uint64_t kSignaledFlag = 0x400;          // PF_SIGNALED.
+// By convention, a program that exits because of signal N has this exit code plus N.
+constexpr int kSignalExitCodeBase = 128;
+
+// The first version of struct pidfd_info, which is newer than Debian 12's headers.
+struct PidfdInfo {
+  uint64_t mask = 0;
+  uint64_t cgroup_id = 0;
+  std::array<uint32_t, 11> ids{};
+  int32_t exit_status = 0;
+};
+constexpr uint64_t kPidfdInfoExit = 1 << 3;  // Since Linux 6.15.
+constexpr auto kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
+
+uint64_t ReadStatNumber(pid_t thread_id, size_t field_number) {
+  const std::vector<uint64_t> numbers = ParseNumbers(ReadStatField(thread_id, field_number), 10);
+  return numbers.empty() ? 0 : numbers.front();
+}
+
+bool HasFlag(pid_t thread_id, uint64_t flag) { return (ReadStatNumber(thread_id, kFlagsField) & flag) != 0; }
+
+// Returns the signal that the wait status `status` reports, or 0.
+int GetTerminationSignal(int status) {
+  if (WIFSIGNALED(status)) return WTERMSIG(status);
+  const int signal_number = WEXITSTATUS(status) - kSignalExitCodeBase;
+  return signal_number > 0 && signal_number < NSIG ? signal_number : 0;
+}
+
+bool HasSigtermHandler(pid_t thread_id) {
+  const std::vector<uint64_t> masks = ParseStatusField(ReadProcessFile(thread_id, "status"), "SigCgt", 16);
+  return !masks.empty() && (masks.front() & (uint64_t{1} << (SIGTERM - 1))) != 0;
+}
+
+// Without the ptrace permission, /proc shows every exit status as 0.
+bool IsExitStatusHidden(pid_t thread_id) {
+  char target = 0;
+  return readlink(fmt::format("/proc/{}/exe", thread_id).c_str(), &target, 1) < 0 && errno == EACCES;
+}
+
+class PidfdMonitor final : public ProcessMonitor {
+ public:
+  PidfdMonitor(CallerInspector& inspector, pid_t process_id)
+      : inspector_(inspector),
+        process_id_(process_id),
+        pidfd_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))) {}
+
+  // The pidfd has the status from the moment when /proc loses it, so it is read second.
+  bool WasKilled() const override {
+    const bool is_being_killed = inspector_.IsBeingKilled(process_id_);
+    PidfdInfo info{.mask = kPidfdInfoExit};
+    if (ioctl(pidfd_.get(), kPidfdGetInfo, &info) != 0 || (info.mask & kPidfdInfoExit) == 0) return is_being_killed;
+    return is_being_killed || GetTerminationSignal(info.exit_status) != 0;
+  }
+
+ private:
+  CallerInspector& inspector_;
+  const pid_t process_id_;
+  const FileDescriptor pidfd_;
+};
+
+}  // namespace
+
+// do_exit sets the exit status, then drops the address space, and then closes the files.
+bool ProcInspector::IsBeingKilled(pid_t thread_id) {
+  // Reading `stat` takes a lock that execve holds while it waits for a FLUSH. A thread that has no address space is
+  // exiting, so its process is not in that part of execve.
+  if (!ReadProcessFile(thread_id, "statm").starts_with("0 ")) return false;
+  // No trace remains of a signal that has been handled, so any failure of a program with a handler may be due to one.
+  if (const auto status = static_cast<int>(ReadStatNumber(thread_id, kExitStatusField)); status != 0) {
+    return GetTerminationSignal(status) != 0 || HasSigtermHandler(thread_id);
+  }
+  // A thread that calls `exit` signals the other threads of its process, but not itself.
+  return IsExitStatusHidden(thread_id) && HasFlag(thread_id, kSignaledFlag) &&
+         HasFlag(FindProcess(thread_id), kSignaledFlag);
+}
+
+bool ProcInspector::IsRoutineKill(pid_t thread_id) {
+  const int signal_number = GetTerminationSignal(static_cast<int>(ReadStatNumber(thread_id, kExitStatusField)));
+  return signal_number == SIGPIPE ||
+         (signal_number == SIGTERM && HasFlag(FindProcess(thread_id), kForkedWithoutExecFlag));
+}
+
+// All files of a process share one monitor, and so one descriptor.
+std::shared_ptr<ProcessMonitor> ProcInspector::MonitorProcess(pid_t process_id) {
+  if (const auto* cached = process_monitors_.Find(process_id)) {
+    if (auto monitor = cached->lock()) return monitor;
+  }
+  const auto monitor = std::make_shared<PidfdMonitor>(*this, process_id);
+  process_monitors_.Insert(process_id, monitor);
+  return monitor;
+}
+
+}  // namespace rowan

@@ -1,0 +1,39 @@
+// The entry points of the requests that change a file through a writable handle. Each runs its whole handler in
+// OpenFile::RunChange, so that no error path and no cancellation can omit the file's mark (I17).
+#include "fuse/live/live_file_system.h"
+
+namespace rowan {
+
+Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, ChangeKind kind, Task<Status> handler) {
+  const auto file = FindOpenFile(node);
+  co_return co_await file->RunChange(thread_id, kind, std::move(handler));
+}
+
+Task<Status> LiveFileSystem::RunWrite(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
+                                      fuse_file_info file) {
+  return RunChange(node, file.writepage ? 0 : fuse_req_ctx(request)->pid, ChangeKind::kWrite,
+                   Write(request, node, std::move(data), offset, file));
+}
+
+Task<Status> LiveFileSystem::RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                                           fuse_file_info file) {
+  return RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kAllocation,
+                   Allocate(request, node, mode, offset, length, file));
+}
+
+Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_t source_offset,
+                                     fuse_file_info source_file, fuse_ino_t target, off_t target_offset,
+                                     fuse_file_info target_file, size_t length, int flags) {
+  return RunChange(
+      target, fuse_req_ctx(request)->pid, ChangeKind::kCopy,
+      CopyFileRange(request, source, source_offset, source_file, target, target_offset, target_file, length, flags));
+}
+
+Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
+                                                fuse_file_info file) {
+  Task<Status> handler = ChangeAttributes(request, node, values, mask, file);
+  if ((mask & FUSE_SET_ATTR_SIZE) == 0 || file.fh == 0 || !IsOpenForWriting(InodeId(node))) return handler;
+  return RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kTruncation, std::move(handler));
+}
+
+}  // namespace rowan

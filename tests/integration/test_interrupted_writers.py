@@ -1,0 +1,260 @@
+"""A file is finished only if every change succeeded and its writers closed it alive (I17)."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from harness import ROWAN_BINARY, wait_until
+from mount_support import MIB, acquire_leases, expect_errno, requires_root, run, start_python, wait_for_causes
+
+PRELUDE = """import ctypes, mmap, os, signal, sys, threading, time
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+"""
+MAPPING_SCRIPT = """os.ftruncate(descriptor, 8192)
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+address = ctypes.c_void_p(libc.mmap(None, 8192, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0))
+os.close(descriptor)
+worker = threading.Thread(target=ctypes.memset, args=(address, 1, 4096)); worker.start(); worker.join()
+"""
+KILL_STATEMENT = "os.kill(os.getpid(), signal.SIGKILL)"
+KERNEL_VERSION = tuple(int(number) for number in os.uname().release.split("-")[0].split(".")[:2])
+
+
+@pytest.fixture
+def assets_cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3)
+    cluster.run("volume", "create", "assets", "--quota", "4M")
+    return cluster
+
+
+def run_writer(path, script, *command_prefix):
+    subprocess.run([*command_prefix, sys.executable, "-c", PRELUDE + script, path], timeout=60)
+
+
+def check_causes(cluster, expected_causes):
+    """Waits until no file is open, and compares the remaining marks."""
+    def get_causes():
+        return {entry["path"]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", "assets")}
+
+    wait_until(lambda: "open" not in get_causes().values(), "all files are closed")
+    assert get_causes() == expected_causes
+
+
+@contextlib.contextmanager
+def pause_followers(cluster):
+    names = [name for name in cluster.list_nodes("meta") if name != cluster.get_leader("assets")]
+    for name in names:
+        cluster.pause_node(name)
+    try:
+        yield
+    finally:
+        for name in names:
+            cluster.resume_node(name)
+
+
+def wait_until_blocked(process):
+    def is_blocked():
+        with open(f"/proc/{process.pid}/wchan") as file:
+            return file.read() == "request_wait_answer"
+
+    wait_until(is_blocked, f"process {process.pid} waits for the mount")
+
+
+def test_open_whose_truncation_times_out_does_not_release_an_empty_file(assets_cluster):
+    path = assets_cluster.mount("assets", "--io-timeout", 2).path / "texture"
+    # Without a lease on the path, the open fails before it sends the truncation.
+    for _ in range(3):
+        path.write_text("old")
+        acquire_leases(path.read_text)
+        with pause_followers(assets_cluster):
+            path.read_text()
+            with expect_errno(errno.EIO):
+                os.open(path, os.O_WRONLY | os.O_TRUNC)
+        assets_cluster.wait_until_healthy()
+        os.utime(path.parent)  # A later mutation settles the abandoned one.
+        if path.read_text() == "":
+            return check_causes(assets_cluster, {"/texture": "write-failed"})
+        check_causes(assets_cluster, {})
+
+
+@pytest.mark.parametrize("call", ["os.ftruncate(descriptor, 100)", "os.posix_fallocate(descriptor, 0, 100)",
+                                  "os.copy_file_range(descriptor, descriptor, 2, 0, 100)"],
+                         ids=["ftruncate", "fallocate", "copy_file_range"])
+def test_cancelled_change_marks_the_file_although_its_caller_closes_it(assets_cluster, call):
+    writer = start_python(PRELUDE + f"""signal.signal(signal.SIGTERM, lambda *_: None)
+os.write(descriptor, b'half'); print(flush=True); input()
+try: {call}
+except OSError: os.close(descriptor)""", assets_cluster.mount("assets").path / "texture")
+    assert writer.stdout.readline()
+    with pause_followers(assets_cluster):
+        print(file=writer.stdin, flush=True)
+        wait_until_blocked(writer)
+        writer.terminate()
+        assert writer.wait(60) == 0
+    check_causes(assets_cluster, {"/texture": "write-failed"})
+
+
+def test_refused_allocation_marks_the_file_unless_data_follows(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    for name in ("abandoned", "whole"):
+        with open(root / name, "wb", buffering=0) as file:
+            with expect_errno(errno.EDQUOT):
+                os.posix_fallocate(file.fileno(), 0, 8 * MIB)
+            if name == "whole":
+                file.write(b"less than was reserved")
+    check_causes(assets_cluster, {"/abandoned": "write-failed"})
+
+
+def test_write_that_fails_after_a_restart_of_the_mount_marks_the_file(assets_cluster):
+    mount = assets_cluster.mount("assets", "--io-timeout", 2)
+    with open(mount.path / "texture", "wb", buffering=0) as file:
+        file.write(b"first half")
+        assets_cluster.kill_nodes("gateway-0")
+        mount.kill_server()
+        with expect_errno(errno.EIO):
+            file.write(b"second half")
+    assets_cluster.start_node("gateway-0")
+    check_causes(assets_cluster, {"/texture": "write-failed"})
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
+def test_close_that_a_demoted_volume_refuses_is_repeated(assets_cluster, is_restarted):
+    mount = assets_cluster.mount("assets")
+    with open(mount.path / "whole", "wb", buffering=0) as whole, open(mount.path / "half", "wb", buffering=0) as half:
+        whole.write(b"all")
+        half.write(b"first half")
+        assets_cluster.run("volume", "demote", "assets")
+        with expect_errno(errno.EROFS):
+            half.write(b"second half")
+    log_path = mount.state_directory / "log"
+    wait_until(lambda: log_path.read_text().count("as finished") >= 2, "both closes have been refused")
+    if is_restarted:
+        mount.kill_server()
+    assets_cluster.run("volume", "promote", "assets")
+    with open(mount.path / "half", "ab") as file:
+        file.write(b"appended")
+    wait_for_causes(assets_cluster, {"/half": "write-failed"})
+
+
+def test_killed_mapper_is_noticed_after_its_writing_thread_has_ended(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    run_writer(root / "killed", MAPPING_SCRIPT + KILL_STATEMENT)
+    run_writer(root / "whole", MAPPING_SCRIPT)
+    run_writer(root / "unmapped", MAPPING_SCRIPT + "libc.msync(address, 8192, 4); libc.munmap(address, 8192)")
+    check_causes(assets_cluster, {"/killed": "writer-killed"})
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 15), reason="release-3: a reaped process has no exit status",
+                   raises=AssertionError)
+def test_killed_mapper_without_dirty_pages_is_noticed(assets_cluster):
+    mount = assets_cluster.mount("assets")
+    writer = start_python(PRELUDE + MAPPING_SCRIPT + "libc.msync(address, 8192, 4); print(flush=True); input()",
+                          mount.path / "texture")
+    assert writer.stdout.readline()
+    # The writer is reaped before the mount reads the RELEASE.
+    mount_process_id = mount.get_pid()
+    os.kill(mount_process_id, signal.SIGSTOP)
+    try:
+        writer.kill()
+        writer.wait(60)
+    finally:
+        os.kill(mount_process_id, signal.SIGCONT)
+    check_causes(assets_cluster, {"/texture": "writer-killed"})
+
+
+def test_killed_child_marks_a_file_that_stays_empty(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    (root / "truncated").write_text("old")
+    for name in ("truncated", "created", "whole"):
+        with open(root / name, "wb", buffering=0) as file:
+            child = subprocess.Popen(["sleep", "600"], stdout=file)
+            child.kill()
+            child.wait()
+            if name == "whole":
+                file.write(b"from the parent")
+    run("sh", "-c", "exec 2> pipeline.log; yes | head -n 1 > /dev/null", cwd=root)
+    run_writer(root / "pool.log", "import multiprocessing\nwith multiprocessing.Pool(2) as pool: pool.map(abs, [1])")
+    check_causes(assets_cluster, {"/truncated": "writer-killed", "/created": "writer-killed"})
+
+
+def make_handler_script(handler):
+    return f"""signal.signal(signal.SIGTERM, lambda *_: {handler})
+os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)"""
+
+
+def test_writer_that_exits_from_a_signal_handler_marks_its_file(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    for code in (1, 143):
+        run_writer(root / str(code), make_handler_script(f"os._exit({code})"))
+    run_writer(root / "whole", "signal.signal(signal.SIGTERM, print); os.write(descriptor, b'all'); os._exit(0)")
+    check_causes(assets_cluster, {"/1": "writer-killed", "/143": "writer-killed"})
+
+
+@pytest.mark.xfail(reason="KB16: a handler that closes the file looks like a finished program", raises=AssertionError)
+def test_writer_whose_signal_handler_closes_its_file_marks_it(assets_cluster):
+    run_writer(assets_cluster.mount("assets").path / "half",
+               make_handler_script("(os.close(descriptor), os._exit(143))"))
+    check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
+@requires_root
+def test_killed_writer_that_the_mount_may_not_trace_marks_its_file(assets_cluster):
+    assets_cluster.command_prefix = ["setpriv", "--bounding-set=-sys_ptrace"]
+    root = assets_cluster.mount("assets").path
+    root.chmod(0o777)
+    script = "threading.Thread(target=time.sleep, args=(60,)).start(); os.write(descriptor, b'x'); "
+    for name, ending in (("killed", KILL_STATEMENT), ("whole", "os._exit(0)")):
+        run_writer(root / name, script + ending, "setpriv", "--reuid=1000", "--regid=1000", "--clear-groups")
+    check_causes(assets_cluster, {"/killed": "writer-killed"})
+
+
+@requires_root
+@pytest.mark.parametrize("ending", [KILL_STATEMENT, pytest.param("os.abort()", marks=pytest.mark.xfail(
+    reason="KB16: a signal that dumps core is not pending during the exit", raises=AssertionError))],
+    ids=["SIGKILL", "SIGABRT"])
+def test_killed_writer_outside_the_pid_namespace_marks_its_file(assets_cluster, ending):
+    root = assets_cluster.root / "namespaced.mount"
+    root.mkdir()
+    options = ["--foreground", "--config", assets_cluster.config, "--state-directory", root.with_suffix(".state")]
+    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "assets", root,
+                           *options]) as mount:
+        try:
+            wait_until(lambda: os.path.ismount(root), f"{root} is mounted")
+            # The mount waits only briefly for the dying writer to run.
+            command_prefix = ("nice", "-n", "-20", "prlimit", "--core=0")
+            for name, statement in (("killed", ending), ("exited", ""), ("closed", "os.close(descriptor)")):
+                run_writer(root / name, "os.write(descriptor, b'x'); " + statement, *command_prefix)
+            check_causes(assets_cluster, {"/killed": "writer-killed"})
+        finally:
+            subprocess.run(["fusermount3", "-uzq", root], check=False)
+            mount.kill()
+
+
+def test_publish_stops_a_writer_that_reopens_its_file_at_once(assets_cluster):
+    path = assets_cluster.mount("assets").path / "checkpoint"
+    is_stopping = threading.Event()
+
+    def write_checkpoints():
+        while not is_stopping.is_set():
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            os.write(descriptor, b"header, ")
+            is_stopping.wait(0.5)
+            os.write(descriptor, b"body")
+            os.close(descriptor)
+
+    writer = threading.Thread(target=write_checkpoints)
+    writer.start()
+    try:
+        wait_until(path.exists, "the writer has started")
+        for _ in range(3):
+            assets_cluster.run("release", "publish", "assets", "--file-timeout", 10)
+    finally:
+        is_stopping.set()
+        writer.join()
+    assert (assets_cluster.mount_release("assets").path / "current/assets/checkpoint").read_text() == "header, body"
