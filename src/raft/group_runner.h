@@ -62,6 +62,7 @@ class GroupRunner : public RaftGroup {
   Task<Status> TransferLeadership(NodeId target) override;
   void SetTransferPreparer(std::function<bool()> prepare) override { prepare_transfer_ = std::move(prepare); }
   CommitPoint GetCommitPoint() const override;
+  uint64_t GetSentSnapshotCount() const override { return sent_snapshot_count_; }
   GroupStatus GetStatus() const override;
 
  private:
@@ -135,6 +136,7 @@ class GroupRunner : public RaftGroup {
   bool is_installing_snapshot_ = false;
   bool has_older_stores_ = true;
   TimePoint snapshot_chunk_time_;
+  uint64_t sent_snapshot_count_ = 0;
   TimePoint checkpoint_time_;
   // A snapshot waits for a checkpoint at this index.
   LogIndex required_checkpoint_index_;

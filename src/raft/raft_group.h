@@ -65,6 +65,8 @@ class RaftGroup {
   virtual void SetTransferPreparer(std::function<bool()> prepare) = 0;
   // The last committed entry and its term: what a reply carries for the witnesses. Cheap, unlike GetStatus.
   virtual CommitPoint GetCommitPoint() const = 0;
+  // The snapshots that this process has sent completely.
+  virtual uint64_t GetSentSnapshotCount() const = 0;
   virtual GroupStatus GetStatus() const = 0;
 };
 

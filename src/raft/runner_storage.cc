@@ -191,6 +191,7 @@ Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
     status = co_await sender.Send(config_.id, {receiver.node, AddRouteKey(receiver.address, config_.id.value())});
     if (!sender.store_status().ok()) co_return Fail(sender.store_status());
   }
+  if (status.ok()) ++sent_snapshot_count_;
   CountEvent(status.ok() ? "raft_snapshots_sent_total" : "raft_snapshot_failures_total");
   if (!status.ok()) {
     LogWarning("group {}: the snapshot for node {} failed: {}", config_.id, receiver.node, status);

@@ -37,6 +37,7 @@ class ObservedStore final : public KeyValueStore {
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
     return store_.Scan(begin, end);
   }
+  std::unique_ptr<KeyValueStore> CreateSnapshot() override { return store_.CreateSnapshot(); }
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override;
   Task<Status> Sync() override { return store_.Sync(); }
   Task<Status> RunWithWrites(std::function<Status()> work) override { return store_.RunWithWrites(std::move(work)); }

@@ -20,14 +20,12 @@ class EmptyIterator : public KeyValueIterator {
   Status status() const override { return {}; }
 };
 
-class EmptyStore : public KeyValueStore {
+class EmptyStore : public ReadOnlyStore {
  public:
   Result<std::optional<std::string>> Get(std::string_view) override { return std::optional<std::string>(); }
   std::unique_ptr<KeyValueIterator> Scan(std::string_view, std::string_view) override {
     return std::make_unique<EmptyIterator>();
   }
-  Task<Status> Write(std::vector<KeyValueUpdate>) override { co_return MakeError(ErrorCode::kReadOnly); }
-  Task<Status> Sync() override { co_return MakeError(ErrorCode::kReadOnly); }
 };
 
 }  // namespace

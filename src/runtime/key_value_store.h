@@ -57,6 +57,10 @@ class KeyValueStore {
   // meets again. The store may be destroyed while the task is suspended.
   virtual Task<> LoadIntoCache(std::vector<KeyValueRead> /*reads*/) { co_return; }
 
+  // Returns the present content as a read-only store, which any one thread at a time may read, and which must be
+  // destroyed before this one. The default copies all of it.
+  virtual std::unique_ptr<KeyValueStore> CreateSnapshot();
+
   // Applies `updates` atomically, in call order. After a crash the store holds a prefix of the batches, which includes
   // every batch that completed before the last successful Sync began.
   virtual Task<Status> Write(std::vector<KeyValueUpdate> updates) = 0;
@@ -67,6 +71,12 @@ class KeyValueStore {
   // Checks a bounded part of the stored data against its checksums, and returns true if that ends a pass over all of
   // it. Returns kCorrupt for damage.
   virtual Task<Result<bool>> VerifyNextPart() { co_return true; }
+};
+
+class ReadOnlyStore : public KeyValueStore {
+ public:
+  Task<Status> Write(std::vector<KeyValueUpdate> /*updates*/) final { co_return MakeError(ErrorCode::kReadOnly); }
+  Task<Status> Sync() final { co_return MakeError(ErrorCode::kReadOnly); }
 };
 
 }  // namespace rowan

@@ -197,7 +197,8 @@ struct WriteBehindStore::State {
   Overlay overlay = {};
   bool has_write_failed = false;
   Status status = {};
-  std::vector<KeyValueRead>* misses = nullptr;  // Set during RunWithoutDisk.
+  std::vector<KeyValueRead>* misses = nullptr;                   // Set during RunWithoutDisk.
+  std::unique_ptr<KeyValueStore> owned_backing_store = nullptr;  // Of a snapshot.
 };
 
 WriteBehindStore::WriteBehindStore(KeyValueStore& backing_store) : state_(std::make_unique<State>(backing_store)) {}
@@ -231,6 +232,20 @@ void WriteBehindStore::Scan(std::string_view begin, std::string_view end, const 
     return state_->RecordFailure({std::move(last_key), std::string(end)}, error);
   }
   updated.VisitUntil(end, visitor);
+}
+
+// A checkpoint in progress changes only keys that the frozen layer shadows.
+std::unique_ptr<WriteBehindStore> WriteBehindStore::CreateSnapshot() {
+  std::unique_ptr<KeyValueStore> backing_store = state_->backing_store.CreateSnapshot();
+  auto snapshot = std::make_unique<WriteBehindStore>(*backing_store);
+  snapshot->state_->owned_backing_store = std::move(backing_store);
+  snapshot->state_->overlay = {state_->overlay.active, state_->overlay.frozen};
+  snapshot->state_->status = state_->status;
+  return snapshot;
+}
+
+Task<Status> WriteBehindStore::RunOffLoop(std::function<Status()> work) {
+  return state_->backing_store.RunWithWrites(std::move(work));
 }
 
 void WriteBehindStore::SetUpdateObserver(std::function<void(std::string_view key)> observer) {

@@ -34,6 +34,12 @@ class WriteBehindStore {
   // True while status() is kWouldBlock. A cache must then keep nothing that it reads.
   bool HasMissed() const;
 
+  // Returns the present content as a store of its own, under the rules of KeyValueStore::CreateSnapshot. It copies the
+  // updates since the last Checkpoint.
+  std::unique_ptr<WriteBehindStore> CreateSnapshot();
+  // As KeyValueStore::RunWithWrites.
+  Task<Status> RunOffLoop(std::function<Status()> work);
+
   // `observer`, which may be null, is called with the key of each later Put and Delete.
   void SetUpdateObserver(std::function<void(std::string_view key)> observer);
 

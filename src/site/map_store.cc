@@ -14,6 +14,7 @@ constexpr uint32_t kFormatVersion = 2;
 constexpr std::string_view kHeaderKey = "H";
 constexpr std::string_view kReleasesBegin = "R";
 constexpr std::string_view kReleasesEnd = "S";
+constexpr std::string_view kVerifiedKey = "V";
 
 std::string MakeReleaseKey(const ReleaseKey& key) {
   return fmt::format("{}{}/{:016x}", kReleasesBegin, key.channel, key.number);
@@ -95,8 +96,11 @@ Status MapStore::Load(uint64_t payload_index_id) {
 }
 
 Task<Result<std::vector<Status>>> MapStore::WriteUpdates(std::vector<Durability> requests) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await store_.Checkpoint());
-  if (std::ranges::count(requests, Durability::kSynced) > 0) ROWAN_CO_RETURN_IF_ERROR(co_await backing_store_->Sync());
+  Status status = co_await store_.Checkpoint();
+  if (status.ok() && std::ranges::count(requests, Durability::kSynced) > 0) status = co_await backing_store_->Sync();
+  // RocksDB recovers by itself only from a full disk, and refuses all writes after any other error.
+  if (!status.ok() && status.code != ErrorCode::kNoSpace) SetError(status);
+  ROWAN_CO_RETURN_IF_ERROR(status);
   co_return std::vector<Status>(requests.size());
 }
 
@@ -105,6 +109,10 @@ Task<Status> MapStore::YieldAndCheckpoint() {
   co_await runtime_.Yield();
   co_return status();
 }
+
+bool MapStore::IsVerified() { return store_.Get(kVerifiedKey).has_value(); }
+
+void MapStore::MarkVerified() { store_.Put(kVerifiedKey, ""); }
 
 void MapStore::IndexViews() {
   channels_by_view_.clear();

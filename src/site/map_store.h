@@ -50,6 +50,12 @@ class MapStore {
   SnapshotReplica& replica() { return *replica_; }
   // Check it before a result that was computed from this store leaves the process.
   const Status& status() const { return store_.status(); }
+  // Has the maps reopened, or discarded if `error` is kCorrupt.
+  void SetError(Status error) { store_.SetError(std::move(error)); }
+  Task<Result<bool>> VerifyNextPart() { return backing_store_->VerifyNextPart(); }
+  // See MapVerifier.
+  bool IsVerified();
+  void MarkVerified();
   uint64_t replica_id() const { return replica_id_; }
   uint64_t payload_index_id() const { return header_.payload_index_id; }
 

@@ -24,6 +24,8 @@ struct SiteOptions {
   static constexpr Duration kPeerSilenceTimeout = 700ms;
   // The longest time between two reports of progress to the catalog.
   static constexpr Duration kProgressInterval = 1s;
+  // Pause between two verifications of all checksums of the maps.
+  Duration map_scrub_interval = 1h;
   // Unwritten map updates that make staging wait for a checkpoint.
   size_t checkpoint_bytes = 2 * kMiB;
 

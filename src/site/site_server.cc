@@ -107,6 +107,7 @@ struct SiteServer::State {
     const TimePoint deadline = context.runtime.GetDeadline(std::min(request.max_wait, kMaxPeerWait));
     for (bool has_time = true;; has_time = co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
       ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
+      ROWAN_CO_RETURN_IF_ERROR(storage.CheckMapsAreVerified());
       const MapState state = storage.GetMapState(request.view);
       if (state == MapState::kComplete || (state == MapState::kStreaming && request.accepts_streaming) || !has_time) {
         co_return WaitForMapResponse{state, maps->replica_id()};

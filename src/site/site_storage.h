@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "site/map_verifier.h"
 #include "site/stager.h"
 
 namespace rowan {
@@ -24,8 +25,9 @@ class SiteStorage {
   Result<VersionedAnswer> AnswerQuery(const ViewQuery& query);
   SitePayload& payload() { return *payload_; }
   ReadAdvisor& advisor() { return advisor_; }
-  // Requires that GetMaps succeeds.
+  // These two require that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
+  Status CheckMapsAreVerified() const { return staging_->verifier.CheckIsVerified(); }
   // Notified when a map grows or is complete, and when an object ceases to be pending.
   WaitQueue& transfer_advanced() { return transfer_advanced_; }
 
@@ -35,6 +37,7 @@ class SiteStorage {
 
     std::unique_ptr<MapStore> maps;
     StagingContext context;
+    MapVerifier verifier{context};
     Stager stager;
   };
 

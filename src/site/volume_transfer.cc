@@ -108,12 +108,17 @@ Task<Status> VolumeTransfer::LockAndPullMap() {
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.node.cluster.FindVolume(view_.volume));
     const Status status = co_await PullMap(peer, {.shard = volume.group});
     if (status.code == ErrorCode::kVolumeMoved) context_.node.cluster.ForgetVolume(view_.volume);
+    if (status.code == ErrorCode::kCorrupt && context_.maps.status().ok() && ChooseBase()) {
+      needs_whole_map_ = true;
+      continue;
+    }
     co_return status;
   }
 }
 
 // Sources keep only the snapshots of the plan.
 Version VolumeTransfer::ChooseBase() {
+  if (needs_whole_map_) return Version();
   const auto is_planned = [&](Version snapshot) { return context_.follower.ContainsView({view_.volume, snapshot}); };
   if (const Version preferred = replica_.GetPreferredBase(view_.volume); is_planned(preferred)) return preferred;
   std::vector<Version> snapshots = replica_.ListSnapshots(view_.volume);

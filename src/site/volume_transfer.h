@@ -80,6 +80,8 @@ class VolumeTransfer {
   const std::function<bool()> should_defer_payload_;
   // Set if the volume has a backlog: the objects that this attempt's map has added.
   std::optional<std::set<ObjectId>> added_objects_;
+  // Set once a difference has not fitted its base, which may be the damaged one.
+  bool needs_whole_map_ = false;
   // False for objects that are fetched out of order, which a peer may reach much later.
   bool waits_for_peers_ = true;
   std::deque<Address> peers_;  // Those that have not failed, best first.

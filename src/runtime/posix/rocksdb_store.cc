@@ -99,8 +99,11 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
 
 // Every read must use these options. Unless it ignores range deletions, an iterator of RocksDB 7.8.3 drops an error at
 // the first block of a table, skips the rest of that level, and reports success. No store has range deletions.
-rocksdb::ReadOptions MakeReadOptions(rocksdb::ReadTier tier) {
+rocksdb::ReadOptions MakeReadOptions(rocksdb::ReadTier tier, const rocksdb::Snapshot* snapshot = nullptr) {
   rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  // A snapshot is read once and whole, which would evict the records in use.
+  options.fill_cache = snapshot == nullptr;
   options.read_tier = tier;
   options.ignore_range_deletions = true;
   return options;
@@ -110,14 +113,14 @@ class RocksDbIterator final : public KeyValueIterator {
  public:
   // With `empty_ranges`, it fails with kWouldBlock at a long run of tombstones that they do not cover.
   RocksDbIterator(rocksdb::DB& database, std::string_view begin, std::string_view end, rocksdb::ReadTier tier,
-                  const EmptyRanges* empty_ranges = nullptr)
+                  const EmptyRanges* empty_ranges = nullptr, const rocksdb::Snapshot* snapshot = nullptr)
       : database_(database),
         end_(end),
         upper_bound_(end_),
         empty_ranges_(empty_ranges),
         max_range_id_(empty_ranges != nullptr ? empty_ranges->last_id() : 0),
         position_(begin) {
-    rocksdb::ReadOptions options = MakeReadOptions(tier);
+    rocksdb::ReadOptions options = MakeReadOptions(tier, snapshot);
     options.max_skippable_internal_keys = empty_ranges != nullptr ? kMaxSkippedKeyCount : 0;
     if (!end_.empty()) {
       options.iterate_upper_bound = &upper_bound_;
@@ -167,6 +170,32 @@ class RocksDbIterator final : public KeyValueIterator {
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
+Result<std::optional<std::string>> GetValue(rocksdb::DB& database, const rocksdb::ReadOptions& options,
+                                            std::string_view key) {
+  std::optional<std::string> value(std::in_place);
+  const rocksdb::Status status = database.Get(options, key, &*value);
+  if (status.IsNotFound()) return std::optional<std::string>();
+  ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database.GetName()));
+  return value;
+}
+
+class RocksDbSnapshot final : public ReadOnlyStore {
+ public:
+  explicit RocksDbSnapshot(rocksdb::DB& database) : database_(database), snapshot_(&database) {}
+
+  Result<std::optional<std::string>> Get(std::string_view key) override {
+    return GetValue(database_, MakeReadOptions(rocksdb::kReadAllTier, snapshot_.snapshot()), key);
+  }
+  std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
+    return std::make_unique<RocksDbIterator>(database_, begin, end, rocksdb::kReadAllTier, nullptr,
+                                             snapshot_.snapshot());
+  }
+
+ private:
+  rocksdb::DB& database_;
+  rocksdb::ManagedSnapshot snapshot_;
+};
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database)
@@ -187,6 +216,8 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
     return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kBlockCacheTier, &empty_ranges_);
   }
+
+  std::unique_ptr<KeyValueStore> CreateSnapshot() override { return std::make_unique<RocksDbSnapshot>(*database_); }
 
   Task<> LoadIntoCache(std::vector<KeyValueRead> reads) override {
     std::vector<Future<bool>> completions;
@@ -213,12 +244,9 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   Result<std::optional<std::string>> ReadValue(std::string_view key, rocksdb::ReadTier tier) {
-    std::optional<std::string> value(std::in_place);
-    const rocksdb::Status status = database_->Get(MakeReadOptions(tier), key, &*value);
-    if (status.IsNotFound()) return std::optional<std::string>();
-    ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
+    ROWAN_ASSIGN_OR_RETURN(std::optional<std::string> value, GetValue(*database_, MakeReadOptions(tier), key));
     // This tier also reports a table that is not open as a success with an empty value.
-    return value->empty() && tier != rocksdb::kReadAllTier ? ReadValue(key, rocksdb::kReadAllTier) : std::move(value);
+    return value == "" && tier != rocksdb::kReadAllTier ? ReadValue(key, rocksdb::kReadAllTier) : std::move(value);
   }
 
   void LoadBlocks(const KeyValueRead& read) {

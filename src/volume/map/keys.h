@@ -16,7 +16,9 @@ inline constexpr uint64_t kMaxInteger = std::numeric_limits<uint64_t>::max();
 
 // The first byte of a key.
 enum class Table : char {
-  kArrivals = 'a',     // Volume.
+  kArrivals = 'a',         // Volume.
+  kStagingBalances = 'b',  // Volume. Only in a replica.
+  kReplicasCompared = 'c',
   kDeadObjects = 'd',  // Queue index.
   kFormat = 'f',
   kVolumeList = 'l',    // Volume.

@@ -1,6 +1,7 @@
 #include "volume/replica/replica_volume.h"
 
 #include "volume/map/difference.h"
+#include "volume/map/map_balance.h"
 
 namespace rowan::volume {
 namespace {
@@ -31,10 +32,13 @@ Result<std::vector<DecodedChange>> DecodeChanges(const DifferencePage& page) {
   return changes;
 }
 
-void ApplyChange(VolumeMap& map, DecodedChange& change) {
+uint64_t ApplyChange(VolumeMap& map, DecodedChange& change) {
+  uint64_t balance = 0;
   std::visit(
       [&]<typename T>(T& value) {
         Cached<T>& record = map.Load<T>(change.key.inode, change.key.index);
+        if (record.exists()) balance -= SumTerms(change.key.inode, record.value);
+        if (!change.is_deletion) balance += SumTerms(change.key.inode, value);
         std::optional<std::string> history_copy = map.CopyIfCovered(record);
         if constexpr (std::is_same_v<T, Chunk>) map.chunk_history().CountReplacement(record, value);
         record.value = std::move(value);
@@ -42,6 +46,7 @@ void ApplyChange(VolumeMap& map, DecodedChange& change) {
       },
       change.record);
   map.cache().Trim();
+  return balance;
 }
 
 std::optional<Version> ReplicaVolume::FindLocalSnapshot(Version snapshot) const {

@@ -38,8 +38,9 @@ struct DecodedChange {
 
 // kInvalidArgument if any key or value is malformed.
 Result<std::vector<DecodedChange>> DecodeChanges(const DifferencePage& page);
-// Moves `change` into the live records of `map`, and updates the reference counts.
-void ApplyChange(VolumeMap& map, DecodedChange& change);
+// Moves `change` into the live records of `map`, and updates the reference counts. Returns what it adds to the sum of
+// their balances (map_balance.h).
+uint64_t ApplyChange(VolumeMap& map, DecodedChange& change);
 
 struct ReplicaVolume {
   ReplicaVolume(RecordCache& cache, VolumeId id, ReplicaHeader initial_header, ObjectObserver& observer)

@@ -76,7 +76,10 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     header.partial.reset();
     const Version local_base = *volume.FindLocalSnapshot(base);
     if (header.live_snapshot != local_base) volume.AdvanceRewind(local_base, options_.page_record_count);
-    if (header.live_snapshot == local_base) header.partial = {base, target};
+    if (header.live_snapshot == local_base) {
+      header.partial = {base, target};
+      store_.Put(Key(Table::kStagingBalances, id), EncodeToString(uint64_t{0}));
+    }
     SaveVolume(volume);
     return header.partial.has_value();
   }
@@ -93,13 +96,19 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     PartialSnapshot& partial = *volume.header.partial;
     const Version local_base = volume.FindLocalSnapshot(partial.base).value_or(Version());
     std::vector<MappedRange> ranges;
+    uint64_t added_balance = 0;
     for (DecodedChange& change : changes) {
       if (const auto* chunk = std::get_if<Chunk>(&change.record); chunk != nullptr && !change.is_deletion) {
         const Chunk* base =
             local_base ? volume.map.Find<Chunk>(local_base, change.key.inode, change.key.index) : nullptr;
         AppendNewRanges(id, {change.key.inode, change.key.index}, *chunk, base, ranges);
       }
-      volume::ApplyChange(volume.map, change);
+      added_balance += volume::ApplyChange(volume.map, change);
+    }
+    // A snapshot that an earlier release has begun has no balance.
+    const Key balance_key(Table::kStagingBalances, id);
+    if (const std::optional<uint64_t> balance = LoadStored<uint64_t>(store_, balance_key)) {
+      store_.Put(balance_key, EncodeToString(*balance + added_balance));
     }
     volume.header.live_snapshot.reset();
     partial.cursor = page.next_cursor;
@@ -112,6 +121,10 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     const std::optional<PartialSnapshot> partial = GetPartialSnapshot(id);
     if (!partial || !partial->has_last_page) {
       return MakeError(ErrorCode::kConflict, "volume {} has no partial snapshot whose last page is applied", id);
+    }
+    if (LoadStored<uint64_t>(store_, Key(Table::kStagingBalances, id)).value_or(0) != 0) {
+      AbortSnapshot(id);
+      return MakeError(ErrorCode::kCorrupt, "the map of snapshot {} lacks records; run `rowan fsck`", partial->target);
     }
     ReplicaVolume& volume = *FindVolume(id);
     volume.header.live_snapshot = volume.header.local_snapshots[partial->target] = volume.SnapshotLiveRecords();
@@ -276,6 +289,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
   }
 
   void SaveVolume(ReplicaVolume& volume) {
+    if (!volume.header.partial) store_.Delete(Key(Table::kStagingBalances, volume.map.volume()));
     cache_.Flush();
     cache_.Trim();
     store_.Put(MakeVolumeKey(volume.map.volume(), VolumeTable::kHeader), EncodeToString(volume.header));

@@ -68,7 +68,8 @@ class SnapshotReplica {
   // again returns the same ranges, so the difference may be restarted from an empty cursor, at any source.
   // A malformed page is kInvalidArgument and has no effect.
   virtual Result<std::vector<MappedRange>> ApplyPage(VolumeId volume, const DifferencePage& page) = 0;
-  // kConflict unless the page that was applied last had an empty `next_cursor`.
+  // kConflict unless the page that was applied last had an empty `next_cursor`. If the pages do not add up to a
+  // whole map (map_balance.h), it aborts the snapshot and returns kCorrupt.
   virtual Status FinishSnapshot(VolumeId volume) = 0;
   virtual void AbortSnapshot(VolumeId volume) = 0;
   // Also aborts a partial snapshot that is based on it. A missing snapshot is ignored.

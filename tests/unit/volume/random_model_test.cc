@@ -341,6 +341,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
   }
 
   void CheckAllViews() {
+    ASSERT_EQ(shard_.CheckMap().defect_count, 0);
     CheckView(shard_.GetView(), model_);
     for (const Version pin : pins_) CheckView(shard_.GetView(pin), snapshot_models_[pin]);
     for (TestReplica* site : {&site_, &peer_site_}) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/simulator.h"
+#include "volume/shard/map_checker.h"
 
 namespace rowan {
 namespace {
@@ -150,6 +151,13 @@ TestView TestShard::GetView(Version snapshot) {
 
 DifferenceFunction TestShard::GetDifferenceSource() {
   return [this](const ReadDifferenceRequest& request) { return state->queries().ReadDifference(request); };
+}
+
+MapSummary TestShard::CheckMap(VolumeId volume) const {
+  state->FlushCaches();
+  volume::MapChecker checker(disk.store->CreateSnapshot(), volume);
+  while (!checker.is_finished()) EXPECT_EQ(checker.CheckNextPage(), Status());
+  return checker.summary();
 }
 
 std::vector<ObjectUsage> TestShard::ListObjects() {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "rpc/schema/map_check.h"
 #include "volume/replica/snapshot_replica.h"
 #include "volume/shard/shard_state.h"
 
@@ -57,7 +58,10 @@ class TestShard {
  public:
   // Creates kVolume, attaches kGateway and opens a writer's session.
   explicit TestShard(MapOptions options = {}, CreateShardVolumeCommand volume = {});
-  ~TestShard() { EXPECT_EQ(disk.store->status(), Status()); }
+  ~TestShard() {
+    EXPECT_EQ(disk.store->status(), Status());
+    if (expects_whole_map) EXPECT_EQ(CheckMap().defect_count, 0);
+  }
 
   template <typename T>
   Result<typename T::Response> Apply(T operation) {
@@ -101,11 +105,14 @@ class TestShard {
   Attributes GetAttributes(InodeId inode) { return *RunQuery(GetAttributesQuery{inode}); }
   DifferenceFunction GetDifferenceSource();
   std::vector<ObjectUsage> ListObjects();
+  // Of `volume`, or else of the whole shard.
+  MapSummary CheckMap(VolumeId volume = {}) const;
 
   MapOptions options;
   MemoryStore disk;
   std::unique_ptr<ShardState> state;
   std::function<void(const ShardCommand&)> on_command;
+  bool expects_whole_map = true;
   WallTime time{};
   FeatureVersion feature_version = kLatestFeatureVersion;
   Generation generation;

@@ -1,0 +1,107 @@
+#include "site/map_verifier.h"
+
+#include "base/log.h"
+#include "rpc/schema/map_check.h"
+#include "volume/map/map_balance.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kShardTimeout = 5s;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 5s;
+constexpr Duration kScrubPartInterval = 1s;
+
+using PageReader = std::function<Task<Result<DifferencePage>>(ReadDifferenceRequest)>;
+
+Task<Result<uint64_t>> ComputeDigest(ReadDifferenceRequest request, PageReader read_page) {
+  uint64_t digest = 0;
+  do {
+    ROWAN_CO_ASSIGN_OR_RETURN(DifferencePage page, co_await read_page(request));
+    for (const auto& [key, value] : page.changes) digest += volume::ComputeRecordDigest(key, value.value_or(""));
+    request.cursor = std::move(page.next_cursor);
+  } while (!request.cursor.empty());
+  co_return digest;
+}
+
+Task<Result<DifferencePage>> ReadLocalPage(MapStore& maps, ReadDifferenceRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
+  // Otherwise the page could be one of a snapshot that is being staged again.
+  const View view{request.volume, request.target_snapshot};
+  if (!maps.replica().HasSnapshot(view)) co_return MakeError(ErrorCode::kStale, "the snapshot has been dropped");
+  co_return maps.replica().ReadDifference(request);
+}
+
+Task<Result<DifferencePage>> ReadShardPage(ClusterView& cluster, ReadDifferenceRequest request) {
+  const ReadComparedDifferenceRequest call{std::move(request)};
+  co_return co_await cluster.GetGroupClient(call.difference.group).Call(call, kShardTimeout);
+}
+
+}  // namespace
+
+MapVerifier::MapVerifier(StagingContext& context) : context_(context), is_verified_(context.maps.IsVerified()) {
+  if (!is_verified_) tasks_.Spawn(CompareAllMaps());
+  tasks_.Spawn(RunScrubs());
+}
+
+Status MapVerifier::CheckIsVerified() const {
+  if (is_verified_ || !context_.node.cluster.topology().HasFeatureVersion(kFeatureVersion4)) return {};
+  return MakeError(ErrorCode::kUnavailable, "it has yet to compare its maps with the shards'");
+}
+
+Task<> MapVerifier::CompareAllMaps() {
+  ClusterView& cluster = context_.node.cluster;
+  while (!cluster.topology().HasFeatureVersion(kFeatureVersion4)) co_await cluster.topology_changed().Wait();
+  SnapshotReplica& replica = context_.maps.replica();
+  std::set<View> equal_views;
+  // A map that is staged meanwhile may rest on a damaged one, so it ends only with a pass that finds nothing to do.
+  for (Backoff backoff(context_.node.runtime, kMinRetryDelay, kMaxRetryDelay);; co_await backoff.Wait()) {
+    bool has_partial_snapshot = false;
+    std::vector<View> views;
+    for (const VolumeId volume : replica.ListVolumes()) {
+      has_partial_snapshot |= replica.GetPartialSnapshot(volume).has_value();
+      for (const Version snapshot : replica.ListSnapshots(volume)) {
+        if (!equal_views.contains({volume, snapshot})) views.push_back({volume, snapshot});
+      }
+    }
+    if (views.empty() && !has_partial_snapshot) break;
+    for (const View& view : views) {
+      const Status status = co_await CompareMap(view);
+      if (!context_.maps.status().ok()) co_return;
+      if (status.ok()) equal_views.insert(view);
+    }
+  }
+  if (!equal_views.empty()) LogInfo("the {} staged maps equal the shards'", equal_views.size());
+  context_.maps.MarkVerified();
+  is_verified_ = true;
+}
+
+Task<Status> MapVerifier::CompareMap(View view) {
+  ClusterView& cluster = context_.node.cluster;
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await cluster.FindVolume(view.volume));
+  const ReadDifferenceRequest request{volume.group, view.volume, Version(), view.snapshot};
+  const Result<uint64_t> expected = co_await ComputeDigest(request, std::bind_front(ReadShardPage, std::ref(cluster)));
+  if (expected.code() == ErrorCode::kVolumeMoved) cluster.ForgetVolume(view.volume);
+  ROWAN_CO_RETURN_IF_ERROR(expected);
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t actual,
+                            co_await ComputeDigest(request, std::bind_front(ReadLocalPage, std::ref(context_.maps))));
+  if (actual != *expected) {
+    context_.maps.SetError(MakeError(ErrorCode::kCorrupt, "snapshot {} of volume {:?} differs from the shard's",
+                                     view.snapshot, volume.name));
+  }
+  co_return context_.maps.status();
+}
+
+Task<> MapVerifier::RunScrubs() {
+  Runtime& runtime = context_.node.runtime;
+  const Duration interval = context_.options.map_scrub_interval;
+  // A random start reaches a site that restarts more often than the interval.
+  for (Duration delay = runtime.GetRandomDuration(interval);;) {
+    co_await runtime.Sleep(delay);
+    const Result<bool> is_pass_complete = co_await context_.maps.VerifyNextPart();
+    if (!is_pass_complete.ok()) co_return context_.maps.SetError(is_pass_complete.status());
+    delay = *is_pass_complete ? interval : kScrubPartInterval;
+  }
+}
+
+}  // namespace rowan
