@@ -6,6 +6,7 @@
 #include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/snapshot_arguments.h"
+#include "cluster/recovery_commands.h"
 
 namespace rowan {
 namespace {
@@ -74,28 +75,44 @@ struct VolumeArguments {
   void Declare(Command& command) { command.AddParameter("NAME", name, "The volume"); }
 };
 
+enum class SnapshotState : uint8_t { kAbsent, kFinished, kUnfinished };
+
 // `reference` is VOLUME@SNAPSHOT.
-Result<bool> HasSnapshot(AdminClient& admin, const std::string& reference) {
+Result<SnapshotState> GetSnapshotState(AdminClient& admin, const std::string& reference) {
   const std::pair<std::string, std::string> names = absl::StrSplit(reference, '@');
   const Result<VolumeInfo> volume = admin.FindVolume(names.first);
-  if (volume.code() == ErrorCode::kNotFound) return false;
+  if (volume.code() == ErrorCode::kNotFound) return SnapshotState::kAbsent;
   ROWAN_RETURN_IF_ERROR(volume);
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(*volume, ListSnapshotsQuery()));
-  return std::ranges::count(snapshots, names.second, &SnapshotInfo::name) > 0;
+  const auto snapshot = std::ranges::find(snapshots, names.second, &SnapshotInfo::name);
+  if (snapshot == snapshots.end()) return SnapshotState::kAbsent;
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
+  ViewReader reader(*pool, {volume->id, snapshot->version});
+  ROWAN_ASSIGN_OR_RETURN(const UnfinishedPage page, admin.runtime().Run(reader.RunQuery(ListUnfinishedQuery())));
+  return page.files.empty() ? SnapshotState::kFinished : SnapshotState::kUnfinished;
 }
 
 // Turns the commands of a channel into shell comments if this cluster lacks one of its snapshots, because another of
-// its volumes was not mirrored, or not up to that release.
-Status DisableUnusableCommands(AdminClient& admin, std::vector<std::string>& commands) {
+// its volumes was not mirrored, or not up to that release. Keeps --allow-unfinished only where it is needed.
+Status AdaptRecoveryCommands(AdminClient& admin, std::vector<std::string>& commands) {
   std::map<std::string, std::string> missing_snapshots;  // By channel.
   for (std::string& command : commands) {
+    if (!IsValidRecoveryCommand(command)) {
+      command = fmt::format("# Not a recovery command: {:?}", command);
+      continue;
+    }
     const std::vector<std::string> words = absl::StrSplit(command, ' ');
-    if (words.size() < 4 || words[1] != "release") continue;
+    if (words[1] != "release") continue;
     const std::string& channel = words[3];
+    bool has_unfinished_files = false;
     for (const std::string& word : words) {
       if (word.find('@') == std::string::npos) continue;
-      ROWAN_ASSIGN_OR_RETURN(const bool has_snapshot, HasSnapshot(admin, word));
-      if (!has_snapshot) missing_snapshots[channel] = word;
+      ROWAN_ASSIGN_OR_RETURN(const SnapshotState state, GetSnapshotState(admin, word));
+      if (state == SnapshotState::kAbsent) missing_snapshots[channel] = word;
+      has_unfinished_files |= state == SnapshotState::kUnfinished;
+    }
+    if (!has_unfinished_files && command.ends_with(kAllowUnfinishedSuffix)) {
+      command.resize(command.size() - kAllowUnfinishedSuffix.size());
     }
     if (missing_snapshots.contains(channel)) {
       command = fmt::format("# This cluster lacks {}: {}", missing_snapshots[channel], command);
@@ -118,10 +135,14 @@ Status RunDemote(const GlobalOptions& options, const VolumeArguments& arguments)
 Status RunPromote(const GlobalOptions& options, const VolumeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const BackupStatus previous,
+                         admin->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
   const PromoteMirrorRequest request{volume.group, volume.id, admin->CreateRequestId()};
   ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
   ROWAN_ASSIGN_OR_RETURN(BackupStatus status, WaitForRevert(*admin, volume));
-  ROWAN_RETURN_IF_ERROR(DisableUnusableCommands(*admin, status.recovery_commands));
+  // Undoing a demotion is no failover: the source and the commands of an earlier promotion are obsolete.
+  if (previous.is_demoted) status = {};
+  ROWAN_RETURN_IF_ERROR(AdaptRecoveryCommands(*admin, status.recovery_commands));
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
   std::string text = fmt::format("Volume {} is writable.", volume.name);
   if (status.mirror) {

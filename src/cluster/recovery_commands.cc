@@ -1,5 +1,10 @@
 #include "cluster/recovery_commands.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <array>
+
 #include "cluster/grant_rules.h"
 #include "cluster/grant_table.h"
 
@@ -14,16 +19,28 @@ std::string MakeGrantCommand(const Grant& grant) {
                      grant.may_publish ? " --publish" : "", grant.may_mirror ? " --mirror" : "");
 }
 
-// A volume pattern comes after the grants that override it, without which it would give more rights than at the source.
+// Whether some name matches both targets.
+bool HaveCommonTarget(const Grant& pattern, const Grant& other) {
+  if (!HasPattern(other)) return CoversTarget(pattern, other.target_name);
+  // The wildcards absorb the middle parts, so only the text before the first and after the last can conflict.
+  const auto get_prefix = [](std::string_view target) { return target.substr(0, target.find('*')); };
+  const auto get_suffix = [](std::string_view target) { return target.substr(target.rfind('*') + 1); };
+  const std::string_view left = pattern.target_name;
+  const std::string_view right = other.target_name;
+  return (left.starts_with(get_prefix(right)) || right.starts_with(get_prefix(left))) &&
+         (left.ends_with(get_suffix(right)) || right.ends_with(get_suffix(left)));
+}
+
+// A pattern comes after the grants that override it, without which it would give more rights than at the source.
 void AddGrantWithOverrides(const std::vector<Grant>& grants, const Grant& grant, std::vector<std::string>& commands) {
   std::string command = MakeGrantCommand(grant);
   if (std::ranges::count(commands, command) > 0) {
     return;
   }
-  if (grant.scope == GrantScope::kVolume && HasPattern(grant)) {
+  if (HasPattern(grant)) {
     for (const Grant& other : grants) {
       if (other.client_name == grant.client_name && other.scope == grant.scope && HasPrecedence(other, grant) &&
-          CoversTarget(grant, other.target_name)) {
+          HaveCommonTarget(grant, other)) {
         AddGrantWithOverrides(grants, other, commands);
       }
     }
@@ -56,13 +73,14 @@ void AddPublisherVolumeGrants(const std::vector<Grant>& grants, const Release& r
   }
 }
 
-// The source has released these very snapshots, with any unfinished files that they contain.
+// The source has released these very snapshots, with any unfinished files that they contain. `rowan volume promote`
+// drops the option if they contain none.
 std::string MakePublishCommand(const Release& release) {
   std::string command = "rowan release publish " + release.channel;
   for (const ReleasedVolume& volume : release.volumes) {
     command += fmt::format(" {}@{}", volume.name, MakeMirroredReleaseName(release.channel, volume.view.snapshot));
   }
-  return command + " --allow-unfinished";
+  return command.append(kAllowUnfinishedSuffix);
 }
 
 }  // namespace
@@ -88,6 +106,23 @@ std::vector<std::string> ListRecoveryCommands(const VolumeInfo& volume, const st
     }
   }
   return commands;
+}
+
+bool IsValidRecoveryCommand(std::string_view command) {
+  const std::vector<std::string> words = absl::StrSplit(std::string(command), ' ');
+  const auto is_literal = [](std::string_view word) {
+    const bool is_quoted = word.size() > 2 && word.starts_with('\'') && word.ends_with('\'');
+    return !word.empty() &&
+           std::ranges::all_of(is_quoted ? word.substr(1, word.size() - 2) : word, [&](char character) {
+             return absl::ascii_isalnum(character) ||
+                    std::string_view("._-@").find(character) != std::string_view::npos ||
+                    (is_quoted && character == '*');
+           });
+  };
+  const auto starts_command = [&](std::string_view prefix) { return command.starts_with(prefix); };
+  constexpr std::array kPrefixes{"rowan access grant ", "rowan release publish ", "rowan release retain ",
+                                 "rowan volume quota "};
+  return std::ranges::any_of(kPrefixes, starts_command) && std::ranges::all_of(words, is_literal);
 }
 
 void AddUserQuotaCommands(const VolumeInfo& volume, const UserQuotaPage& page, std::vector<std::string>& commands) {

@@ -8,11 +8,16 @@
 
 namespace rowan {
 
+inline constexpr std::string_view kAllowUnfinishedSuffix = " --allow-unfinished";
+
 // The name under which a mirror keeps the source's snapshot `version` of a release of `channel`.
 std::string MakeMirroredReleaseName(std::string_view channel, Version version);
 
 std::vector<std::string> ListRecoveryCommands(const VolumeInfo& volume, const std::vector<Grant>& grants,
                                               const std::vector<ChannelOverview>& channels);
+// Whether `command` is of a kind that this file creates, and has nothing that a shell would interpret. The commands of
+// a mirror may come from a client with a mirror grant.
+bool IsValidRecoveryCommand(std::string_view command);
 void AddUserQuotaCommands(const VolumeInfo& volume, const UserQuotaPage& page, std::vector<std::string>& commands);
 
 }  // namespace rowan

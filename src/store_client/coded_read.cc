@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "rpc/schema/lost_data.h"
+
 namespace rowan {
 
 CodedRead::CodedRead(NodeContext context, const PayloadOptions& options, StoreHealth& health, HedgePolicy& hedges,
@@ -75,14 +77,18 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
     RequestFromAllHolders(rows, includes_suspects);
     do {
       if (HasAllPieces() || ListSources(rows).size() == group_.data_fragment_count) co_return AssembleBlocks();
-      if (IsObjectMissing()) {
-        co_return MakeError(ErrorCode::kNotFound, "too few stores have object {}", request_.object);
+      if (IsObjectMissing(/*counts_corrupt_fragments=*/false)) {
+        co_return MakeError(ErrorCode::kNotFound, "{} {}", kLostFragmentsMessage, request_.object);
       }
     } while (std::ranges::any_of(calls_, &Call::is_pending) &&
              co_await WaitUntil(context_.runtime, call_completed_,
                                 includes_suspects ? start_time_ + options_.timeout : suspects_time));
   }
   if (HasFailure(ErrorCode::kStaleEpoch)) co_return MakeError(ErrorCode::kStaleEpoch);
+  if (IsObjectMissing(/*counts_corrupt_fragments=*/true)) {
+    co_return MakeError(ErrorCode::kUnavailable, "{} {} intact: {}", kLostFragmentsMessage, request_.object,
+                        last_error_);
+  }
   co_return MakeError(ErrorCode::kUnavailable, "cannot reach {} good fragments of object {}: {}",
                       group_.data_fragment_count, request_.object,
                       last_error_.ok() ? "timeout" : last_error_.ToString());
@@ -161,12 +167,13 @@ bool CodedRead::HasFailure(ErrorCode code) const {
   return std::ranges::any_of(calls_, [&](const Call& call) { return !call.is_pending && call.rows.code() == code; });
 }
 
-bool CodedRead::IsObjectMissing() const {
+bool CodedRead::IsObjectMissing(bool counts_corrupt_fragments) const {
   std::array<bool, kMaxMemberCount> may_exist{};
   for (const NodeId store : ListHolders(group_)) {
     may_exist[GetMemberIndex(group_, store)] |=
         FindStore(context_.cluster.topology(), store) != nullptr && std::ranges::none_of(calls_, [&](const Call& call) {
-          return call.store == store && call.rows.code() == ErrorCode::kNotFound;
+          return call.store == store && (call.rows.code() == ErrorCode::kNotFound ||
+                                         (counts_corrupt_fragments && call.rows.code() == ErrorCode::kCorrupt));
         });
   }
   return std::ranges::count(may_exist, true) < group_.data_fragment_count && !HasFailure(ErrorCode::kStaleEpoch);

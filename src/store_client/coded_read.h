@@ -50,8 +50,8 @@ class CodedRead {
   std::vector<FragmentRows> ListSources(IndexRange rows) const;
   Result<Buffer> AssembleBlocks() const;
   bool HasFailure(ErrorCode code) const;
-  // True if the holders of so many fragments lack them that fewer than k can exist.
-  bool IsObjectMissing() const;
+  // True if the holders of so many fragments lack them, or optionally have them corrupt, that fewer than k can exist.
+  bool IsObjectMissing(bool counts_corrupt_fragments) const;
 
   NodeContext context_;
   const PayloadOptions& options_;

@@ -1,5 +1,6 @@
 #include "store_client/replica_reader.h"
 
+#include "rpc/schema/lost_data.h"
 #include "runtime/interruptible_task.h"
 #include "store_client/coded_read.h"
 
@@ -10,6 +11,7 @@ struct ReplicaReader::Attempt {
   TimePoint deadline;
   size_t pending_count = 0;
   size_t missing_count = 0;
+  size_t corrupt_count = 0;
   bool is_epoch_stale = false;
   // The blocks, or else the last error other than kNotFound.
   Result<Buffer> result;
@@ -127,7 +129,7 @@ Task<Result<Buffer>> ReplicaReader::ReadStoredOrForwarded(Read& read) {
   Result<Buffer> forwarded = co_await RunWithTimeout(runtime, deadline - runtime.Now(), ReadForwarded(read.request));
   if (forwarded.ok()) co_return forwarded;
   // The object is gone only if both the stores and the shard say so.
-  if (stored.code() != ErrorCode::kNotFound || forwarded.code() == ErrorCode::kNotFound) co_return stored;
+  if (!IsDataLost(stored.status()) || forwarded.code() == ErrorCode::kNotFound) co_return stored;
   co_return Status{ErrorCode::kUnavailable, forwarded.status().ToString()};
 }
 
@@ -233,7 +235,11 @@ Task<Result<Buffer>> ReplicaReader::ReadCopies(Read& read, const PlacementGroup&
   if (attempt.result.ok() || attempt.result.code() == ErrorCode::kOutOfRange) co_return std::move(attempt.result);
   if (attempt.is_epoch_stale) co_return MakeError(ErrorCode::kStaleEpoch);
   if (!stores.empty() && attempt.missing_count == stores.size()) {
-    co_return MakeError(ErrorCode::kNotFound, "no store has object {}", request.object);
+    co_return MakeError(ErrorCode::kNotFound, "{} {}", kLostCopiesMessage, request.object);
+  }
+  if (!stores.empty() && attempt.missing_count + attempt.corrupt_count == stores.size()) {
+    co_return MakeError(ErrorCode::kUnavailable, "{} {} intact: {}", kLostCopiesMessage, request.object,
+                        attempt.result.status());
   }
   co_return MakeError(ErrorCode::kUnavailable, "cannot reach a good copy of object {}: {}", request.object,
                       attempt.result.status());
@@ -264,6 +270,7 @@ Task<> ReplicaReader::ReadCopy(Attempt& attempt, NodeId store, Task<Result<Buffe
     if (!verified.ok()) blocks = verified;
   }
   if (!blocks.ok()) health_.RecordFailure(store, blocks.code());
+  attempt.corrupt_count += blocks.code() == ErrorCode::kCorrupt;
   attempt.is_epoch_stale |= blocks.code() == ErrorCode::kStaleEpoch;
   if (blocks.code() == ErrorCode::kNotFound) {
     ++attempt.missing_count;

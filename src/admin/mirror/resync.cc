@@ -56,7 +56,8 @@ class Resync {
     if (!promoted || !promoted->is_promoted || promoted->source_volume != target_.id) {
       return MakeError(ErrorCode::kNotPermitted, "--resync needs a source that was promoted from the volume in --to");
     }
-    if (target_status_.mirror && target_status_.mirror->first_own_inode > promoted->first_own_inode) {
+    if (const std::optional<MirrorStatus>& other = target_status_.mirror;
+        other && other->source_volume == source_.id && other->first_own_inode > promoted->first_own_inode) {
       return MakeError(ErrorCode::kNotPermitted,
                        "the volume in --to was promoted after this one, so the resync belongs in the other direction");
     }
@@ -81,7 +82,10 @@ class Resync {
       history.source_version = copy->second;
       history.target_version = snapshot.version;
       history.time = snapshot.creation_time;
-      if (source_versions[snapshot.name] == copy->second) history.snapshots[snapshot.name] = copy->second;
+      // Each cluster has its own hidden snapshots, whose names can be equal by chance.
+      if (!IsHiddenSnapshotName(snapshot.name) && source_versions[snapshot.name] == copy->second) {
+        history.snapshots[snapshot.name] = copy->second;
+      }
     }
     if (history.source_version) co_return history;
     co_return MakeError(ErrorCode::kNotPermitted,

@@ -1,5 +1,9 @@
 #include "admin/mirror/round_copier.h"
 
+#include <cstring>
+
+#include "base/checksum.h"
+
 namespace rowan {
 namespace {
 
@@ -7,6 +11,40 @@ constexpr uint64_t kMaxPieceBytes = kMiB;
 // A shorter piece takes this much of the window, which bounds the number of requests.
 constexpr uint64_t kMinPieceCostBytes = 64 * kKiB;
 constexpr Duration kMinCheckpointInterval = 200ms;
+constexpr uint64_t kSparseCheckpointBytes = 16 * kMiB;
+
+// The page's changes and `data_ranges` are complete, and its `sparse_ranges` up to `offset` in `range_index`.
+struct PagePosition {
+  uint64_t page_fingerprint = 0;
+  uint64_t range_index = 0;
+  uint64_t offset = 0;
+};
+
+// A checkpoint, which may lie within a page, because the `sparse_ranges` of one page can have any size.
+struct Checkpoint {
+  // No cursor of a page starts with it.
+  static constexpr char kMarker = '\xff';
+
+  // Covers the end of the page too. A page that the source now divides differently is copied from its start.
+  static uint64_t ComputeFingerprint(const MirrorPage& page) {
+    return ComputeChecksum(EncodeToString(page.sparse_ranges) + page.next_cursor);
+  }
+
+  static Checkpoint Decode(std::string cursor) {
+    Checkpoint checkpoint;
+    if (!cursor.starts_with(kMarker) || cursor.size() <= sizeof(PagePosition)) return {std::move(cursor)};
+    std::memcpy(&checkpoint.position.emplace(), &cursor[1], sizeof(PagePosition));
+    checkpoint.page_cursor = cursor.substr(1 + sizeof(PagePosition));
+    return checkpoint;
+  }
+  std::string Encode() const {
+    if (!position) return page_cursor;
+    return kMarker + std::string(reinterpret_cast<const char*>(&*position), sizeof(PagePosition)) + page_cursor;
+  }
+
+  std::string page_cursor;
+  std::optional<PagePosition> position;
+};
 
 class RoundCopier {
  public:
@@ -27,8 +65,21 @@ class RoundCopier {
   Task<Status> CopyPages(ReadMirrorPageRequest request) {
     TaskGroup checkpoints;
     uint64_t page_number = 0;
+    Checkpoint saved = Checkpoint::Decode(request.cursor);
+    request.cursor = saved.page_cursor;
     do {
       ROWAN_CO_ASSIGN_OR_RETURN(MirrorPage page, co_await link_.CallSource(request));
+      PagePosition position{Checkpoint::ComputeFingerprint(page)};
+      if (const auto resumed = std::exchange(saved.position, std::nullopt);
+          resumed && resumed->page_fingerprint == position.page_fingerprint) {
+        // The page's holes would remove the data that has arrived.
+        page.changes = {};
+        page.data_ranges.clear();
+        position = *resumed;
+      } else if (resumed) {
+        // The saved position must not outlast the data that the page's holes remove.
+        ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(SaveMirrorCursor{request.cursor}));
+      }
       if (const size_t change_count = page.changes.CountChanges(); change_count > 0) {
         co_await link_.rate_limiter.Acquire(EncodeToString(page.changes).size());
         ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number, std::move(page.changes)}));
@@ -38,9 +89,7 @@ class RoundCopier {
       for (const auto& [inode, range] : page.data_ranges) {
         co_await StartCopies(*copies, inode, range);
       }
-      for (const auto& [inode, range] : page.sparse_ranges) {
-        ROWAN_CO_RETURN_IF_ERROR(co_await StartSparseCopies(*copies, inode, range));
-      }
+      ROWAN_CO_RETURN_IF_ERROR(co_await StartSparseCopies(page, request.cursor, position, copies, checkpoints));
       checkpoints.Spawn(SaveCursorAfter(std::move(copies), page.next_cursor));
       request.cursor = std::move(page.next_cursor);
     } while (!request.cursor.empty());
@@ -49,16 +98,33 @@ class RoundCopier {
     co_return co_await failure_.Get();
   }
 
-  Task<Status> StartSparseCopies(TaskGroup& copies, InodeId inode, ByteRange range) {
-    const uint64_t end_offset = range.offset + range.length;
-    for (uint64_t offset = range.offset; offset < end_offset;) {
-      ROWAN_CO_ASSIGN_OR_RETURN(
-          const DataRanges found,
-          co_await link_.QuerySource(source_view_, FindDataQuery{inode, {offset, end_offset - offset}}));
-      for (const ByteRange& data : found.ranges) {
-        co_await StartCopies(copies, inode, data);
+  // Copies the `sparse_ranges` of `page` from `position` on. Each checkpoint takes `copies`, and leaves a new group.
+  Task<Status> StartSparseCopies(const MirrorPage& page, std::string page_cursor, PagePosition position,
+                                 std::unique_ptr<TaskGroup>& copies, TaskGroup& checkpoints) {
+    // The command of an earlier release could not resume from within a page.
+    const bool saves_positions = writer_.feature_version() >= kFeatureVersion4;
+    uint64_t unsaved_bytes = 0;
+    for (; position.range_index < page.sparse_ranges.size(); ++position.range_index, position.offset = 0) {
+      const auto [inode, range] = page.sparse_ranges[position.range_index];
+      const uint64_t end_offset = range.offset + range.length;
+      for (position.offset = std::max(position.offset, range.offset); position.offset < end_offset;) {
+        const FindDataQuery query{inode, {position.offset, end_offset - position.offset}};
+        ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges found, co_await link_.QuerySource(source_view_, query));
+        for (ByteRange data : found.ranges) {
+          while (data.length > 0) {
+            const uint64_t length = std::min(data.length, kSparseCheckpointBytes);
+            co_await StartCopies(*copies, inode, {data.offset, length});
+            data = {data.offset + length, data.length - length};
+            unsaved_bytes += length;
+            if (!saves_positions || unsaved_bytes < kSparseCheckpointBytes) continue;
+            unsaved_bytes = 0;
+            position.offset = data.offset;
+            checkpoints.Spawn(SaveCursorAfter(std::exchange(copies, std::make_unique<TaskGroup>()),
+                                              Checkpoint{page_cursor, position}.Encode()));
+          }
+        }
+        position.offset = found.end_offset;
       }
-      offset = found.end_offset;
     }
     co_return Status();
   }

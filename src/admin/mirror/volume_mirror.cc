@@ -6,6 +6,7 @@
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/lost_data.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/snapshot_names.h"
 
@@ -141,12 +142,13 @@ class MirrorUpdate {
   // up to there replace every byte in which that snapshot differs from the version that was being copied.
   Task<Status> PassLostData(FileRange lost, Status failure) {
     const Version data_version = std::max(status_.round_version, status_.round_min_finish_version);
-    if (!(co_await link_.ReadSourceIfLinked({source_.id}, lost.inode, lost.range)).ok()) {
+    // An outage must not make the mirror skip snapshots, so only the stores' own answers count as a loss.
+    if (!IsDataLost(failure) || !(co_await link_.ReadSourceIfLinked({source_.id}, lost.inode, lost.range)).ok()) {
       co_return MakeError(failure.code, "{}; if `rowan fsck {}` lists lost files, restore or delete them", failure,
                           source_.name);
     }
-    // An outage that has just ended must not make the mirror skip snapshots.
-    if ((co_await link_.ReadSourceIfLinked({source_.id, data_version}, lost.inode, lost.range)).ok()) {
+    // A repair may have succeeded meanwhile.
+    if (!IsDataLost((co_await link_.ReadSourceIfLinked({source_.id, data_version}, lost.inode, lost.range)).status())) {
       co_return failure;
     }
     if (!link_.target.is_client && !link_.target.groups.topology().HasFeatureVersion(kFeatureVersion3)) {
@@ -211,7 +213,7 @@ class MirrorUpdate {
       }
       if (snapshots.hidden_names.empty()) {
         const Result<SnapshotInfo> hidden = co_await CreateMirrorSnapshot(link_, source_, version);
-        if (hidden.code() == ErrorCode::kStale) {
+        if (hidden.code() == ErrorCode::kStale && co_await IsAbsentFromSource(version)) {
           snapshots.mirrored_snapshots.clear();  // They have been deleted since the listing.
           continue;
         }
@@ -226,6 +228,12 @@ class MirrorUpdate {
       ROWAN_CO_RETURN_IF_ERROR(co_await DeleteHiddenSnapshotsIfPassed(version));
     }
     co_return Status();
+  }
+
+  // kStale does not prove this, because a volume that is deleted and then restored gives the same error.
+  Task<bool> IsAbsentFromSource(Version version) {
+    const auto snapshots = co_await link_.QuerySource({source_.id}, ListSnapshotsQuery());
+    co_return snapshots.ok() && std::ranges::count(*snapshots, version, &SnapshotInfo::version) == 0;
   }
 
   Task<Status> RunRound(Version version, bool is_last) {
@@ -248,7 +256,13 @@ class MirrorUpdate {
     }
     UpdateMirrorRequest request{target_.group, target_.id, status_.epoch};
     ROWAN_CO_ASSIGN_OR_RETURN(request.step, co_await MakeFinishStep(version, is_last));
-    ROWAN_CO_ASSIGN_OR_RETURN(skipped_snapshots_, co_await link_.CallTarget(request));
+    Result<std::vector<std::string>> skipped_snapshots = co_await link_.CallTarget(request);
+    // A publish of the mirror holds it, for a bounded time.
+    for (Backoff backoff(link_.runtime(), 5ms, 200ms); skipped_snapshots.code() == ErrorCode::kVolumeHeld;) {
+      co_await backoff.Wait();
+      skipped_snapshots = co_await link_.CallTarget(request);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(skipped_snapshots_, std::move(skipped_snapshots));
     status_ = {.source_version = version, .epoch = status_.epoch + 1};
     co_return co_await DeleteHiddenSnapshotsIfPassed(base);
   }
@@ -273,6 +287,11 @@ class MirrorUpdate {
     }
     if (is_last) {
       step.recovery_commands = recovery_commands_;
+    }
+    if (writer_->feature_version() >= kFeatureVersion4) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                                co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
+      step.last_inode = status.last_inode;
     }
     co_return step;
   }

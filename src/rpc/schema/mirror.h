@@ -116,6 +116,10 @@ struct FinishMirrorRound {
   std::vector<MirroredSnapshot> snapshots;
   bool is_last_round = false;
   std::vector<std::string> recovery_commands;  // Used if `is_last_round`.
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // The source's, beyond which a promotion must continue, even if those files are gone. Feature version 4.
+  InodeId last_inode;
 };
 
 using MirrorStep = std::variant<BeginMirrorRound, ApplyMirrorChanges, SaveMirrorCursor, FinishMirrorRound>;

@@ -1,5 +1,6 @@
 #include "volume/backup/mirror_snapshots.h"
 
+#include "rpc/schema/snapshot_names.h"
 #include "volume/operations/snapshots.h"
 
 namespace rowan::volume {
@@ -14,11 +15,13 @@ void DeleteCopy(const OperationContext& context, const std::string& name) {
 bool CreateCopy(const OperationContext& context, const MirroredSnapshot& source,
                 std::map<Version, Version>& local_versions) {
   LiveVolume& volume = context.volume;
-  if (const std::optional<NamedSnapshot> existing = FindNamedSnapshot(volume, source.name);
+  if (std::optional<NamedSnapshot> existing = FindNamedSnapshot(volume, source.name);
       existing && existing->source_version) {
     if (existing->source_version == source.source_version) {
+      if (std::exchange(existing->is_restored, false)) SaveNamedSnapshot(volume, *existing);
       return true;
     }
+    if (existing->is_restored) return false;
     DeleteCopy(context, source.name);
   }
   const auto local = local_versions.find(source.source_version);
@@ -40,13 +43,23 @@ void DeleteUnlistedCopies(const OperationContext& context, const std::vector<Mir
     names.insert(snapshot.name);
   }
   for (const NamedSnapshot& snapshot : LoadNamedSnapshots(context.volume, /*lists_deleted=*/false)) {
-    if (snapshot.source_version && !names.contains(snapshot.name)) {
+    // A hidden snapshot serves this cluster's releases or mirrors, even if an earlier resync has taken it for a copy.
+    const bool is_kept =
+        snapshot.is_restored || (context.feature_version >= kFeatureVersion4 && IsHiddenSnapshotName(snapshot.name));
+    if (snapshot.source_version && !is_kept && !names.contains(snapshot.name)) {
       DeleteCopy(context, snapshot.name);
     }
   }
 }
 
 }  // namespace
+
+void KeepRestoredCopy(LiveVolume& volume, const std::string& name) {
+  std::optional<NamedSnapshot> snapshot = FindNamedSnapshot(volume, name);
+  if (!snapshot || !snapshot->source_version) return;
+  snapshot->is_restored = true;
+  SaveNamedSnapshot(volume, *snapshot);
+}
 
 std::map<Version, Version> LoadLocalVersions(LiveVolume& volume) {
   std::map<Version, Version> versions;

@@ -12,6 +12,10 @@ namespace rowan::volume {
 std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
                                                  const FinishMirrorRound& step);
 
+// Call it after the snapshot `name` has been restored. If that is a copy, no update deletes it for being absent from
+// the source.
+void KeepRestoredCopy(LiveVolume& volume, const std::string& name);
+
 // Maps the source's versions to the mirror's snapshots of them, including the deleted ones.
 std::map<Version, Version> LoadLocalVersions(LiveVolume& volume);
 

@@ -11,6 +11,8 @@ constexpr size_t kBatchRecordCount = 32;
 constexpr size_t kMaxPageBytes = 512 * kKiB;
 // An interrupted round repeats whole pages.
 constexpr uint64_t kMaxPageDataBytes = 16 * kMiB;
+// A chunk with more changed ranges is sent whole, so that a batch of chunks stays far below the size of a frame.
+constexpr size_t kMaxRangesPerChunk = 1024;
 
 // Returns the parts of `extents` that no extent of `others` overlaps, counting only the pairs that `is_match` accepts.
 std::vector<ByteRange> SubtractExtents(std::span<const Extent> extents, std::span<const Extent> others, auto is_match) {
@@ -99,11 +101,17 @@ class PageBuilder {
     if (const Inode* old_file = FindInBase<Inode>(id)) {
       old_extents = MapReader(map_, base_, base_).ListExtents(*old_file, range);
     }
-    for (const ByteRange& data : SubtractExtents(extents, old_extents, HaveSameSource)) {
+    const std::vector<ByteRange> data_ranges = SubtractExtents(extents, old_extents, HaveSameSource);
+    const std::vector<ByteRange> holes = SubtractExtents(old_extents, extents, [](const auto&...) { return true; });
+    if (data_ranges.size() + holes.size() > kMaxRangesPerChunk) {
+      data_bytes_ += range.length;
+      return AddWholeRange(id, range);
+    }
+    for (const ByteRange& data : data_ranges) {
       AddRange(page_.data_ranges, id, data);
       data_bytes_ += data.length;
     }
-    for (const ByteRange& hole : SubtractExtents(old_extents, extents, [](const auto&...) { return true; })) {
+    for (const ByteRange& hole : holes) {
       AddRange(page_.changes.holes, id, hole);
     }
   }
@@ -133,9 +141,13 @@ class PageBuilder {
       page_bytes_ += xattrs->EstimateHeapBytes();
     }
     for (const ByteRange& range : ListUncertainRanges(*inode)) {
-      AddRange(page_.changes.holes, id, range);
-      AddRange(page_.sparse_ranges, id, range);
+      AddWholeRange(id, range);
     }
+  }
+
+  void AddWholeRange(InodeId id, const ByteRange& range) {
+    AddRange(page_.changes.holes, id, range);
+    AddRange(page_.sparse_ranges, id, range);
   }
 
   void AddRange(std::vector<FileRange>& ranges, InodeId inode, const ByteRange& range) {

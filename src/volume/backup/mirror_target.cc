@@ -8,6 +8,7 @@
 #include "volume/map/reclamation.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
+#include "volume/operations/write_leases.h"
 
 namespace rowan::volume {
 namespace {
@@ -24,6 +25,8 @@ Cached<Inode>& LoadOrCreateInode(const OperationContext& context, InodeId id) {
   VolumeHeader& header = volume.header;
   Cached<Inode>& inode = volume.map.Load<Inode>(id);
   Attributes& attributes = inode->attributes;
+  const bool has_feature_version_4 = context.feature_version >= kFeatureVersion4;
+  const bool was_linked = IsLinked(&inode.value);
   if (!inode.exists()) {
     attributes = {.inode = id, .mode = S_IFREG, .link_count = 1};
     header.last_inode = std::max(header.last_inode, id);
@@ -32,13 +35,21 @@ Cached<Inode>& LoadOrCreateInode(const OperationContext& context, InodeId id) {
     if (std::exchange(inode->is_freed, false)) {
       ++header.usage.inode_count;
     } else {
-      // Nothing changes a mirror's inode after UnlinkStagedInode.
-      RemoveUnlinkedInode(volume, attributes.content_version);
+      RemoveUnlinkedInode(volume,
+                          has_feature_version_4 ? FindUnlinkVersion(volume, inode.value) : attributes.content_version);
     }
     attributes.link_count = 1;
     ExtentEditor(volume, inode.value, context.feature_version).Resize(0);
   }
   attributes.content_version = ++header.version;
+  if (!has_feature_version_4) return inode;
+  // A lease dates from before a resync. Its late changes must not apply over what the other cluster has written.
+  EndWriteLease(volume, inode.value);
+  if (!was_linked) {
+    // Gateways may have cached the extents that this inode number had before it was freed.
+    inode->map_version = inode->unmap_version = header.version;
+    inode->anonymous_version = Version();
+  }
   return inode;
 }
 
@@ -170,6 +181,7 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   // Otherwise a process that has seen the round unfinished could begin it again, from the previous version.
   ++mirror.epoch;
   volume.header.usage.quota_bytes = step.quota_bytes;
+  volume.header.last_inode = std::max(volume.header.last_inode, step.last_inode);
   ReplaceImportMarks(volume, step.unfinished_imports);
   PublishStagedChanges(volume);
   if (step.is_last_round) {

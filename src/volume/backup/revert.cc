@@ -82,15 +82,31 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
   volume.SaveInode(inode);
 }
 
-// An inode that has no link in the target keeps its content, and is reclaimed like any other unlinked one.
-void RestoreRecord(const OperationContext& context, Version target, DecodedChange& change) {
+// Whether `revert` discards a mirror round that has linked the unlinked inode `id` again. Hosts may have that open, and
+// must not read the round's partial content.
+bool WasRelinkedByDiscardedRound(const OperationContext& context, const Revert& revert, InodeId id) {
+  LiveVolume& volume = context.volume;
+  if (context.feature_version < kFeatureVersion4 || revert.target != volume.header.backup.visible_snapshot)
+    return false;
+  const Inode* visible = volume.map.Find<Inode>(revert.target, id);
+  return visible != nullptr && !visible->is_freed && IsLinked(volume.map.Find<Inode>(revert.source, id));
+}
+
+// Any other inode that has no link in the target keeps its content, and is reclaimed like any other unlinked one.
+void RestoreRecord(const OperationContext& context, const Revert& revert, DecodedChange& change) {
   LiveVolume& volume = context.volume;
   const RecordKey& key = change.key;
-  const bool is_linked = IsLinked(volume.map.Find<Inode>(target, key.inode));
+  const bool is_linked = IsLinked(volume.map.Find<Inode>(revert.target, key.inode));
+  const bool is_restored = is_linked || WasRelinkedByDiscardedRound(context, revert, key.inode);
   if (auto* inode = std::get_if<Inode>(&change.record)) {
-    return is_linked ? RestoreInode(context, target, std::move(*inode)) : UnlinkStagedInode(context, key.inode);
+    if (is_restored) {
+      if (!is_linked) inode->attributes.link_count = 1;  // UnlinkStagedInode ignores an inode without links.
+      RestoreInode(context, revert.target, std::move(*inode));
+    }
+    if (!is_linked) UnlinkStagedInode(context, key.inode);
+    return;
   }
-  if (!is_linked && key.kind != RecordKind::kEntry) {
+  if (!is_restored && key.kind != RecordKind::kEntry) {
     return;
   }
   if (const auto* chunk = std::get_if<Chunk>(&change.record)) {
@@ -111,7 +127,7 @@ void RestoreRecords(const OperationContext& context, Revert& revert) {
   }
   ++volume.header.version;
   for (DecodedChange& change : *changes) {
-    RestoreRecord(context, revert.target, change);
+    RestoreRecord(context, revert, change);
     volume.map.cache().Trim();
   }
   revert.cursor = std::move(page->next_cursor);
@@ -130,11 +146,17 @@ void KeepBlockVolumeSize(LiveVolume& volume) {
   }
 }
 
-Status FinishRevert(LiveVolume& volume, const Revert& revert) {
+Status FinishRevert(const OperationContext& context, const Revert& revert) {
+  LiveVolume& volume = context.volume;
   if (volume.header.hold) {
     return MakeError(ErrorCode::kVolumeHeld, "volume is held for a snapshot");
   }
-  KeepBlockVolumeSize(volume);
+  const bool has_feature_version_4 = context.feature_version >= kFeatureVersion4;
+  // A mirror must equal its source.
+  if (!revert.next_mirror || !has_feature_version_4) KeepBlockVolumeSize(volume);
+  // The commands describe a former source. The volume has had grants and releases of its own since.
+  if (revert.is_demotion && has_feature_version_4)
+    volume.store().Delete(volume.MakeKey(VolumeTable::kRecoveryCommands));
   const UnfinishedList* unfinished = volume.map.Find<UnfinishedList>(revert.target, InodeId());
   ReplaceImportMarks(volume, unfinished != nullptr ? unfinished->files : std::vector<UnfinishedFile>());
   volume.map.history().RemoveSnapshotReference(revert.source);
@@ -225,7 +247,7 @@ Status AdvanceRevert(const OperationContext& context, RevertPhase phase) {
       RestoreRecords(context, *revert);
       break;
     case RevertPhase::kFinishing:
-      return FinishRevert(context.volume, *revert);
+      return FinishRevert(context, *revert);
   }
   return {};
 }

@@ -45,7 +45,7 @@ std::vector<StoredPair> ListNextUnlinks(LiveVolume& volume, size_t max_count) {
                     volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.as_of_version + 1), max_count);
 }
 
-size_t AdvanceInodeSweep(LiveVolume& volume) {
+size_t AdvanceInodeSweep(LiveVolume& volume, FeatureVersion feature_version) {
   VolumeHeader& header = volume.header;
   InodeSweep& sweep = *header.inode_sweep;
   const std::vector<StoredPair> unlinks = ListNextUnlinks(volume, kSweepBatchSize);
@@ -54,6 +54,11 @@ size_t AdvanceInodeSweep(LiveVolume& volume) {
     if (work_count++ >= kReclamationBudget) return work_count;
     sweep.next_version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger()) + 1;
     const auto inode = DecodeStored<InodeId>(volume.store(), value);
+    // Before feature version 4, a mirror that linked an inode again could leave its row, which no longer counts.
+    if (feature_version >= kFeatureVersion4 && IsLinked(&volume.map.Load<Inode>(inode).value)) {
+      volume.store().Delete(key);
+      continue;
+    }
     if (sweep.held_inodes.contains(inode)) {
       sweep.has_skipped_inode = true;
       continue;
@@ -131,6 +136,22 @@ void RemoveUnlinkedInode(LiveVolume& volume, Version version) {
   --volume.header.unlinked_inode_count;
 }
 
+Version FindUnlinkVersion(LiveVolume& volume, const Inode& inode) {
+  Version version = inode.attributes.content_version;
+  if (LoadStored<InodeId>(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, version)) == inode.id()) {
+    return version;
+  }
+  // The inode has been changed since its unlink.
+  volume.store().Scan(volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.first_unlinked_version),
+                      volume.MakeKey(VolumeTable::kUnlinkedInodes, version),
+                      [&](std::string_view key, std::string_view value) {
+                        if (DecodeStored<InodeId>(volume.store(), value) != inode.id()) return true;
+                        version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger());
+                        return false;
+                      });
+  return version;
+}
+
 std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count) {
   std::vector<InodeId> inodes;
   for (const auto& [key, value] :
@@ -154,12 +175,12 @@ bool HasReclaimableRecords(LiveVolume& volume) {
          volume.map.history().HasSweeps() || volume.header.audit.HasDroppedRecords();
 }
 
-size_t ReclaimBatch(LiveVolume& volume) {
+size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version) {
   if (volume.header.audit.HasDroppedRecords()) return DeleteDroppedAuditRecords(volume);
   if (!HasReclaimableLiveRecords(volume.header)) {
     return volume.header.quotas.IsCounting() ? CountNextInodes(volume) : volume.map.SweepHistory();
   }
-  return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume) : AdvanceInodeSweep(volume);
+  return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume) : AdvanceInodeSweep(volume, feature_version);
 }
 
 size_t TouchNextBatches(LiveVolume& volume, size_t budget) {

@@ -9,13 +9,15 @@ namespace rowan::volume {
 void AddUnlinkedInode(LiveVolume& volume, InodeId inode);
 // Undoes the AddUnlinkedInode of `version`, whose inode has not been freed.
 void RemoveUnlinkedInode(LiveVolume& volume, Version version);
+// The version of the AddUnlinkedInode of `inode`, which has no link and has not been freed.
+Version FindUnlinkVersion(LiveVolume& volume, const Inode& inode);
 std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count);
 // Makes ReclaimBatch free the inodes that `command` selects. It replaces any sweep that is in progress.
 void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command);
 
 bool HasReclaimableRecords(LiveVolume& volume);
 // Requires HasReclaimableRecords. Returns the number of records and extents processed, at least 1.
-size_t ReclaimBatch(LiveVolume& volume);
+size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version);
 // Reads about `budget` of the records that the next calls of ReclaimBatch need, and returns their number.
 size_t TouchNextBatches(LiveVolume& volume, size_t budget);
 

@@ -19,6 +19,8 @@ struct NamedSnapshot {
   bool is_scheduled = false;
   Version source_version;   // Set in a mirror's copy of a snapshot.
   std::string client_name;  // Set if a client has created it.
+  // Set in a copy that has been restored on the mirror, until the source has that snapshot again. Feature version 4.
+  bool is_restored = false;
 };
 
 // Takes a snapshot with one reference under a new version, even of staged changes.

@@ -1,5 +1,6 @@
 #include "volume/shard/shard_execution.h"
 
+#include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/shard_backups.h"
 #include "volume/backup/staged_changes.h"
 #include "volume/map/reclamation.h"
@@ -227,7 +228,9 @@ Result<Empty> CommandExecutor::Execute(const DeleteSnapshotCommand& command) {
 
 Result<Empty> CommandExecutor::Execute(const SetSnapshotDeletedCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
-  return ConvertToResult(SetSnapshotDeleted(*volume, command, time_));
+  ROWAN_RETURN_IF_ERROR(SetSnapshotDeleted(*volume, command, time_));
+  if (!command.is_deleted && feature_version_ >= kFeatureVersion4) KeepRestoredCopy(*volume, command.name);
+  return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const PurgeDeletedSnapshots& command) {
@@ -276,7 +279,7 @@ Empty CommandExecutor::Execute(const ReclaimRecords&) {
     if (volume == nullptr) break;
     volume->is_header_dirty = true;
     shard_.header.last_reclaimed_volume = volume->map.volume();
-    work_count += ReclaimBatch(*volume);
+    work_count += ReclaimBatch(*volume, feature_version_);
     shard_.cache.Trim();
   }
   return {};

@@ -1,0 +1,230 @@
+"""A mirror equals its source, and keeps its own data, across reverts, resyncs, outages and interruptions."""
+
+import os
+import shlex
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+from test_mirror import export_file, import_file, list_snapshots, run_mirror
+from test_transfer import MIB
+
+TIMEOUT = 120
+
+
+@pytest.fixture
+def clusters(create_cluster):
+    """Two clusters, of which the first has the volume "assets"."""
+    primary, standby = (create_cluster("--stores", 3, "--gateways", 1, "--sites", 1) for _ in range(2))
+    primary.run("volume", "create", "assets")
+    return primary, standby
+
+
+def switch_volume(active, standby, volume="assets"):
+    active.run("volume", "demote", volume)
+    run_mirror(active, standby, volume)
+    standby.run("volume", "promote", volume)
+    run_mirror(standby, active, volume, "--resync")
+
+
+def show_volume(cluster):
+    return cluster.run_json("volume", "show", "assets")
+
+
+def wait_for_inode_count(cluster, expected_count):
+    wait_until(lambda: show_volume(cluster)["inode_count"] <= expected_count, "the deleted files are freed", TIMEOUT)
+
+
+def promote_and_recover(cluster):
+    commands = cluster.run_json("volume", "promote", "assets")["recovery_commands"]
+    for command in commands:
+        cluster.run(*shlex.split(command)[1:])
+    return commands
+
+
+def test_mirror_keeps_restored_file_that_was_written_after_its_deletion(clusters, fuse):
+    primary, standby = clusters
+    import_file(primary, "assets:log", b"restored")
+    import_file(primary, "assets:other", b"other")
+    primary.run("snapshot", "create", "assets", "before")
+    host = primary.mount("assets")
+    with (host.path / "log").open("ab", buffering=0) as file:
+        (host.path / "log").unlink()
+        file.write(b" and appended")
+        switch_volume(primary, standby)
+        standby.run("volume", "revert", "assets", "before")
+        run_mirror(standby, primary)
+    host.stop()
+    (standby.mount("assets").path / "other").unlink()
+    run_mirror(standby, primary)
+    wait_for_inode_count(primary, 2)
+    assert show_volume(primary)["inode_count"] == 2
+    assert export_file(primary, "assets:log") == b"restored"
+
+
+def test_holes_of_restored_file_read_as_zeros(clusters, fuse):
+    primary, standby = clusters
+    host = primary.mount("assets")
+    path = host.path / "cache"
+    path.touch()
+    os.truncate(path, 2 * MIB)
+    primary.run("snapshot", "create", "assets", "sparse")
+    with path.open("r+b") as file:
+        file.write(b"\1" * 2 * MIB)
+    run_mirror(primary, standby)
+    reader = standby.mount("assets", "--no-leases", "--no-direct-path")
+    assert (reader.path / "cache").read_bytes().count(1) == 2 * MIB
+    reader.stop()
+    path.unlink()
+    run_mirror(primary, standby)
+    wait_for_inode_count(standby, 1)
+    primary.run("volume", "revert", "assets", "sparse")
+    run_mirror(primary, standby)
+    reader.start()
+    assert (reader.path / "cache").read_bytes().count(0) == 2 * MIB
+
+
+def test_promotion_in_mid_round_keeps_content_of_open_unlinked_file(clusters, fuse):
+    primary, standby = clusters
+    content = os.urandom(8 * MIB)
+    import_file(primary, "assets:large", content)
+    primary.run("snapshot", "create", "assets", "before")
+    run_mirror(primary, standby)
+    with (standby.mount("assets").path / "large").open("rb") as file:
+        (primary.mount("assets").path / "large").unlink()
+        run_mirror(primary, standby)
+        primary.run("volume", "revert", "assets", "before")
+        process = primary.spawn("mirror", "assets", "--to", standby.config, "--rate-limit", "512K")
+        wait_until(lambda: show_volume(standby)["mirror"]["copied_bytes"], "the round has sent data")
+        process.kill()
+        standby.run("volume", "promote", "assets")
+        assert file.read() == content
+    standby.run("fsck")
+
+
+def test_outage_of_stores_skips_no_snapshot(clusters, fuse):
+    primary, standby = clusters
+    run_mirror(primary, standby)
+    import_file(primary, "assets:frame", b"delivered")
+    primary.run("snapshot", "create", "assets", "delivery")
+    host = primary.mount("assets")
+    (host.path / "frame").unlink()
+    host.stop()
+    stores = primary.list_nodes("store")
+    primary.kill_nodes(*stores, "gateway-0")
+    primary.start_node("gateway-0")
+    assert primary.run("mirror", "assets", "--to", standby.config, check=False, timeout=TIMEOUT).returncode == 1
+    primary.start()
+    assert run_mirror(primary, standby)["skipped_snapshots"] == []
+    assert export_file(standby, "assets@delivery:frame") == b"delivered"
+
+
+def test_failback_works_after_a_new_copy(clusters):
+    primary, standby = clusters
+    primary.run("volume", "create", "disk", "--block", "4M")
+    switch_volume(primary, standby, "disk")
+    switch_volume(standby, primary, "disk")
+    standby.run("volume", "delete", "disk", "--purge", "--force")
+    switch_volume(primary, standby, "disk")
+    assert primary.run_json("volume", "show", "disk")["mirror"]
+
+
+def test_resync_undoes_unsent_growth_of_block_volume(clusters):
+    primary, standby = clusters
+    primary.run("volume", "create", "disk", "--block", "4M")
+    run_mirror(primary, standby, "disk")
+    primary.run("volume", "resize", "disk", "8M")
+    standby.run("volume", "promote", "disk")
+    run_mirror(standby, primary, "disk", "--resync")
+    assert len(export_file(primary, "disk")) == 4 * MIB
+
+
+def test_snapshot_that_is_restored_in_the_mirror_stays(clusters):
+    primary, standby = clusters
+    import_file(primary, "assets:frame", b"delivered")
+    primary.run("snapshot", "create", "assets", "delivery")
+    run_mirror(primary, standby)
+    primary.run("snapshot", "delete", "assets", "delivery", "--purge")
+    run_mirror(primary, standby)
+    standby.run("snapshot", "restore", "assets", "delivery")
+    run_mirror(primary, standby)
+    assert [name for name, _ in list_snapshots(standby)] == ["delivery"]
+    import_file(primary, "assets:frame", b"later")
+    primary.run("snapshot", "create", "assets", "delivery")
+    assert run_mirror(primary, standby)["skipped_snapshots"] == ["delivery"]
+    assert export_file(standby, "assets@delivery:frame") == b"delivered"
+
+
+def test_restored_copy_follows_a_snapshot_that_the_source_still_has(clusters):
+    primary, standby = clusters
+    primary.run("snapshot", "create", "assets", "delivery")
+    run_mirror(primary, standby)
+    standby.run("snapshot", "delete", "assets", "delivery")
+    standby.run("snapshot", "restore", "assets", "delivery")
+    assert run_mirror(primary, standby)["skipped_snapshots"] == []
+    primary.run("snapshot", "delete", "assets", "delivery")
+    run_mirror(primary, standby)
+    assert list_snapshots(standby) == []
+
+
+def test_interrupted_copy_of_formerly_unlinked_file_resumes(clusters, fuse):
+    primary, standby = clusters
+    content = os.urandom(64 * MIB)
+    import_file(primary, "assets:large", content)
+    primary.run("snapshot", "create", "assets", "before")
+    path = primary.mount("assets").path / "large"
+    with path.open("rb"):
+        path.unlink()
+        run_mirror(primary, standby)
+    primary.run("volume", "revert", "assets", "before")
+    process = primary.spawn("mirror", "assets", "--to", standby.config, "--rate-limit", "8M")
+    wait_until(lambda: show_volume(standby)["mirror"]["copied_bytes"] >= 40 * MIB, "most data has arrived", TIMEOUT)
+    process.kill()
+    assert run_mirror(primary, standby)["copied_bytes"] <= 48 * MIB
+    assert export_file(standby, "assets:large") == content
+
+
+def test_update_waits_while_the_mirror_is_published(clusters):
+    primary, standby = clusters
+    run_mirror(primary, standby)
+    is_stopping = threading.Event()
+
+    def publish_repeatedly():
+        while not is_stopping.is_set():
+            standby.run("release", "publish", "assets")
+
+    # Each snapshot is a round, so that some rounds end during a publish.
+    for index in range(150):
+        primary.run("snapshot", "create", "assets", f"step-{index}")
+    with ThreadPoolExecutor() as executor:
+        publisher = executor.submit(publish_repeatedly)
+        try:
+            assert run_mirror(primary, standby)["skipped_snapshots"] == []
+        finally:
+            is_stopping.set()
+    publisher.result()
+
+
+def test_undoing_a_demotion_prints_no_recovery_commands(clusters):
+    primary, standby = clusters
+    primary.run("release", "publish", "nightly", "assets")
+    primary.run("access", "grant", "vendor", "--volume", "assets", "--write")
+    run_mirror(primary, standby)
+    commands = promote_and_recover(standby)
+    assert len(commands) == 3 and not any("--allow-unfinished" in command for command in commands)
+    standby.run("volume", "demote", "assets")
+    assert standby.run("volume", "promote", "assets").stdout.strip() == "Volume assets is writable."
+    assert promote_and_recover(standby) == []
+
+
+def test_recovered_patterns_come_with_all_overlapping_restrictions(clusters):
+    primary, standby = clusters
+    primary.run("release", "publish", "nightly", "assets")
+    grants = ["--volume '*-approved'", "--volume 'as*' --write", "--channel 'final'", "--channel '*' --publish"]
+    for grant in [*grants, "--volume 'shots-*'"]:
+        primary.run("access", "grant", "farm", *shlex.split(grant))
+    run_mirror(primary, standby)
+    commands = [command for command in promote_and_recover(standby) if " access " in command]
+    assert commands == [f"rowan access grant farm {grant}" for grant in grants]
