@@ -17,6 +17,7 @@ from test_cuts import CONTENT, OVERLAPPING_WRITER, run_writer
 from workload import TIMEOUT, Workload, create_volumes, generate_data, start_clients, wait_until_consistent
 
 NEW_RELEASE = ()
+NEW_FEATURE_VERSION = 4
 QUOTA_BYTES = 32 << 20
 
 
@@ -145,17 +146,18 @@ class Farm:
             self.publish_release()
 
 
-def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
+def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release, old_feature_version):
     cluster = old_cluster
     farm = Farm(cluster, old_release)
     names = cluster.list_nodes()
     with repeat_in_background(farm.run_task):
         farm.restart_nodes(names, NEW_RELEASE)
-        assert cluster.run_json("status")["feature_version"] == 2
+        assert cluster.run_json("status")["feature_version"] == old_feature_version
         farm.restart_nodes(names, old_release)
         # This order mixes the releases within every role.
         farm.restart_nodes(sorted(names, key=lambda name: name[::-1]), NEW_RELEASE)
-        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 2, "feature_version": 3}
+        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": old_feature_version,
+                                                          "feature_version": NEW_FEATURE_VERSION}
         cluster.run("volume", "quota", "limited", "--user", os.getuid(), QUOTA_BYTES // 2)
         farm.restart_nodes(["gateway-0", "gateway-1", "site-0", "meta-0"], NEW_RELEASE)
     # The old hosts come back as new ones, with their state directories.
@@ -165,28 +167,30 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
     wait_until_consistent(cluster)
 
 
-def test_upgrade_needs_every_node_and_is_final(old_cluster, old_release):
+def test_upgrade_needs_every_node_and_is_final(old_cluster, old_release, old_feature_version):
     cluster = old_cluster
     cluster.command_prefix = NEW_RELEASE
-    assert "too old for feature version 3" in cluster.run("cluster", "upgrade", check=False).stderr
+    assert f"too old for feature version {NEW_FEATURE_VERSION}" in cluster.run("cluster", "upgrade", check=False).stderr
     cluster.stop()
     cluster.start()
     restart_node(cluster, "store-1", old_release)
     status = cluster.run_json("status")
-    assert [node["name"] for node in status["nodes"] if node["max_feature_version"] == 2] == ["store-1"]
+    old_names = [node["name"] for node in status["nodes"] if node["max_feature_version"] == old_feature_version]
+    assert old_names == ["store-1"]
     result = cluster.run("volume", "quota", "limited", "--default-user", "1M", check=False)
-    assert "needs feature version 3, but the cluster has 2" in result.stderr
+    assert ("needs feature version 3, but the cluster has 2" in result.stderr) == (old_feature_version == 2)
     assert "store-1" in cluster.run("cluster", "upgrade", check=False).stderr
-    assert cluster.run_json("status")["feature_version"] == 2
+    assert cluster.run_json("status")["feature_version"] == old_feature_version
 
     restart_node(cluster, "store-1", NEW_RELEASE)
     assert "rowan cluster upgrade" in cluster.run("status").stdout
     cluster.run("cluster", "upgrade")
-    wait_until(lambda: any("format version 3" in line for line in cluster.read_logs()["store-1"]), "store-1 knows")
+    new_format = f"format version {NEW_FEATURE_VERSION}"
+    wait_until(lambda: any(new_format in line for line in cluster.read_logs()["store-1"]), "store-1 knows")
     cluster.stop_node("store-1")
     result = run_rowan("serve", cluster.get_node_directory("store-1") / "node.toml", check=False,
                        command_prefix=old_release)
-    assert "the data directory has format version 3" in result.stderr
+    assert f"the data directory has {new_format}" in result.stderr
     result = run_rowan("gc", config=cluster.config, check=False, command_prefix=old_release)
     assert "needs a newer rowan" in result.stderr
 
@@ -212,7 +216,8 @@ def test_quotas_bind_write_back_hosts_of_both_releases(old_cluster, old_release)
         fill_quota(mount, QUOTA_BYTES // 4)
 
 
-def test_audit_trail_begins_with_the_confirmation_for_hosts_of_both_releases(old_cluster, old_release):
+def test_audit_trail_begins_with_feature_version_3_for_hosts_of_both_releases(old_cluster, old_release,
+                                                                              old_feature_version):
     def remove_new_file(path):
         path.touch()
         path.unlink()
@@ -220,19 +225,22 @@ def test_audit_trail_begins_with_the_confirmation_for_hosts_of_both_releases(old
     mounts = mount_with_each_release(old_cluster, old_release, "assets")
     for phase in iterate_upgrade_phases(old_cluster):
         if phase != "confirmed":
-            assert "needs feature version 3" in old_cluster.run("volume", "audit", "assets", check=False).stderr
+            error = old_cluster.run("volume", "audit", "assets", check=False).stderr
+            assert ("needs feature version 3" in error) == (old_feature_version == 2)
             for mount in mounts:
                 remove_new_file(mount / phase)
     remove_new_file(mounts[0] / "old-host")
     remove_new_file(old_cluster.mount("assets").path / "new-host")
     records = old_cluster.run_json("volume", "audit", "assets")["records"]
-    assert [(record["path"], record["user_id"]) for record in records] == [
-        ("/old-host", None), ("/new-host", os.getuid())]
+    expected = [(f"/{name}", os.getuid()) for name in ("old", "old", "unconfirmed", "unconfirmed", "old-host")]
+    if old_feature_version == 2:
+        expected = [("/old-host", None)]
+    assert [(record["path"], record["user_id"]) for record in records] == [*expected, ("/new-host", os.getuid())]
     assert all(record["client"] and record["host"] for record in records)
 
 
 @pytest.mark.parametrize("options", [(), ("--write-back",)], ids=["default", "write-back"])
-def test_publish_drains_writers_of_both_releases(old_cluster, old_release, options):
+def test_publish_drains_writers_of_both_releases(old_cluster, old_release, old_feature_version, options):
     cluster = old_cluster
     mounts = mount_with_each_release(cluster, old_release, "assets", *options)
     with contextlib.ExitStack() as writers:
@@ -244,6 +252,8 @@ def test_publish_drains_writers_of_both_releases(old_cluster, old_release, optio
                 # Without a drain, a publish succeeds only if the writers happen to pause.
                 result = cluster.run("release", "publish", "assets", "--file-timeout", 1, check=False)
                 assert result.returncode == 0 or "frame" in result.stderr, result.stderr
+                if old_feature_version >= 3:
+                    cluster.run("release", "publish", "assets")
         cluster.run("release", "publish", "assets")
     releases = cluster.mount_release("assets").path
     for index in range(len(mounts)):
