@@ -32,9 +32,12 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
   if (leader != request.leader) co_return MakeRedirectError(leader);
   ++context_.runtime.metrics().GetValue("meta_relayed_calls_total");
   const RelayedRequest relayed{request.group, peer, request.method_id, request.request.Flatten()};
+  EncodedRequest encoded = context_.rpc_client.EncodeRequest(relayed);
+  encoded.has_strict_deadline = request.has_strict_deadline;
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList response,
-                            co_await context_.rpc_client.Call(AddRouteKey(leader, request.group.value()), relayed,
-                                                              request.timeout, GroupClient::kSilenceTimeout));
+                            co_await RpcClient::DecodeResponse<BufferList>(context_.rpc_client.CallEncoded(
+                                AddRouteKey(leader, request.group.value()), std::move(encoded), request.timeout,
+                                GroupClient::kSilenceTimeout)));
   co_return response.Flatten();
 }
 

@@ -1,7 +1,8 @@
 // A client's estimate of a server's clock. Deadlines travel as readings of that clock, because a remaining duration
 // would not include the time that a request spends in socket buffers, which under overload is most of its life.
 //
-// The estimate errs towards late deadlines. A wrong one costs a retry or wasted work, never a wrong answer.
+// An ordinary deadline errs towards being late, and only saves work. A strict one errs towards being early, because it
+// keeps a delayed request from undoing its sender's next one.
 #pragma once
 
 #include <algorithm>
@@ -34,6 +35,13 @@ class ServerClock {
     if (!best_ || deadline > best_->time + 1h) return 0;
     const Duration drift_margin = std::max(now - best_->time, Duration()) / 4 + 2ms;
     return best_->server_time + static_cast<uint32_t>((deadline - best_->time + drift_margin) / 1ms);
+  }
+
+  bool has_sample() const { return best_.has_value(); }
+  // Requires a sample. If that is too old, the server's refusal brings a new one.
+  uint32_t ConvertStrictDeadline(TimePoint deadline) const {
+    const auto elapsed_time = static_cast<uint32_t>((deadline - best_->time) / 1ms);
+    return std::max<uint32_t>(best_->server_time + elapsed_time, 1);
   }
 
  private:

@@ -20,6 +20,9 @@ struct RelayRequest {
   uint16_t method_id = 0;
   BufferList request;
   Duration timeout{};
+
+  static constexpr size_t kBaseFieldCount = 5;
+  bool has_strict_deadline = false;  // As in EncodedRequest.
 };
 
 // Runs `request` with the rights of `caller`. Only a meta server of the receiver's cell may send it.
