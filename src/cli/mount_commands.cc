@@ -142,13 +142,14 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
 
 struct NbdArguments {
   VolumeReference volume;
+  std::string socket_path;
   NbdServerOptions server;
   bool is_exclusive = false;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
     command.AddParameter("VOLUME", volume, "A block volume, or VOLUME@SNAPSHOT");
-    command.AddParameter("--socket PATH", server.socket_path, "The Unix socket to create (required)");
+    command.AddParameter("--socket PATH", socket_path, "The Unix socket to create (required)");
     service.Declare(command, NodeKind::kGateway);
     command.AddFlag("--exclusive", is_exclusive, "Fence every other writer of the volume");
     command.AddFlag("--read-only", server.is_read_only, "Refuse changes");
@@ -157,8 +158,8 @@ struct NbdArguments {
 
 Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
   NbdServerOptions server = arguments.server;
-  if (server.socket_path.empty()) return MakeError(ErrorCode::kInvalidArgument, "--socket PATH is required");
-  server.socket_path = MakeAbsolutePath(server.socket_path);
+  if (arguments.socket_path.empty()) return MakeError(ErrorCode::kInvalidArgument, "--socket PATH is required");
+  const std::string socket_path = MakeAbsolutePath(arguments.socket_path);
   server.export_name = arguments.volume.ToString();
   VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, server.is_read_only);
   client_options.is_exclusive = arguments.is_exclusive;
@@ -166,13 +167,13 @@ Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
   if (client_options.is_exclusive && !client_options.is_writer) {
     return MakeError(ErrorCode::kInvalidArgument, "--exclusive needs a writable export");
   }
-  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
-    return ServeClient<VolumeClient>(pool, client_options, nullptr, [&, on_ready](VolumeClient& client) {
-      return ServeNbd(runtime, client, server, on_ready);
+  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, std::function<void()> on_ready) -> Task<Status> {
+    ROWAN_CO_ASSIGN_OR_RETURN(std::unique_ptr<NbdListener> listener, NbdListener::Create(socket_path));
+    co_return co_await ServeClient<VolumeClient>(pool, client_options, nullptr, [&](VolumeClient& client) {
+      return ServeNbd(runtime, client, std::move(listener), server, on_ready);
     });
   };
-  return RunClientService(options, arguments.service,
-                          {NodeKind::kGateway, server.export_name, server.socket_path, serve});
+  return RunClientService(options, arguments.service, {NodeKind::kGateway, server.export_name, socket_path, serve});
 }
 
 struct ReleaseMountArguments {

@@ -104,6 +104,10 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
     co_return std::unique_ptr<VolumeClient>(std::move(client));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await pool.Call(FindVolumeRequest{options.volume_name}));
+  // Before feature version 4 the shard would fence the volume's mounts.
+  if (options.is_exclusive && !volume.is_block) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a file volume: use `rowan mount`", volume.name);
+  }
   if (options.chooses_gateway) {
     co_await pool.StartBalancing(volume.id);
   }

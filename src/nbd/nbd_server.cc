@@ -1,6 +1,5 @@
 #include "nbd/nbd_server.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -56,19 +55,16 @@ Task<> ServeConnection(PosixRuntime& runtime, VolumeClient& client, FileDescript
   if (!status.ok()) LogInfo("closed an NBD connection: {}", status);
 }
 
-Task<> AcceptConnections(PosixRuntime& runtime, VolumeClient& client, NbdServerOptions options,
-                         nbd::ServerActivity& activity, Future<Status> ended, std::function<void()> on_ready) {
-  const Result<FileDescriptor> listener = Listen(options.socket_path);
-  if (!listener.ok()) co_return ended.Set(listener.status());
-  const absl::Cleanup remove_socket = [&] { unlink(options.socket_path.c_str()); };
+Task<> AcceptConnections(PosixRuntime& runtime, VolumeClient& client, const NbdListener& listener,
+                         NbdServerOptions options, nbd::ServerActivity& activity, std::function<void()> on_ready) {
   const nbd::Export served{.name = options.export_name,
                            .is_read_only = options.is_read_only || client.reader().view().snapshot};
-  const auto watcher = runtime.Watch(listener->get());
+  const auto watcher = runtime.Watch(listener.descriptor());
   TaskGroup connections;
   on_ready();
   while (true) {
     co_await watcher->WaitUntilReadable();
-    FileDescriptor socket(accept4(listener->get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    FileDescriptor socket(accept4(listener.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.is_valid()) {
       if (errno != EAGAIN) co_await runtime.Sleep(kAcceptRetryDelay);
     } else if (connections.size() == kMaxConnectionCount) {
@@ -86,8 +82,15 @@ Task<> WaitForTermination(PosixRuntime& runtime, Future<Status> ended) {
 
 }  // namespace
 
-Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, NbdServerOptions options,
-                      std::function<void()> on_ready) {
+Result<std::unique_ptr<NbdListener>> NbdListener::Create(const std::string& path) {
+  ROWAN_ASSIGN_OR_RETURN(FileDescriptor socket, Listen(path));
+  return std::make_unique<NbdListener>(path, std::move(socket));
+}
+
+NbdListener::~NbdListener() { unlink(path_.c_str()); }
+
+Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, std::unique_ptr<NbdListener> listener,
+                      NbdServerOptions options, std::function<void()> on_ready) {
   if (!client.volume().is_block) {
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a file volume: use `rowan mount`",
                         client.volume().name);
@@ -96,7 +99,7 @@ Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, NbdServerOpti
   nbd::ServerActivity activity{nbd::SendThreads(runtime)};
   TaskGroup tasks;
   tasks.Spawn(WaitForTermination(runtime, ended));
-  tasks.Spawn(AcceptConnections(runtime, client, std::move(options), activity, ended, std::move(on_ready)));
+  tasks.Spawn(AcceptConnections(runtime, client, *listener, std::move(options), activity, std::move(on_ready)));
   Status status = co_await ended.Take();
   activity.is_stopping = true;
   const TimePoint deadline = runtime.Now() + kShutdownTimeout;
