@@ -82,7 +82,7 @@ SAFEGUARDS = {
              "sizes.push_back(location.value_or(ObjectLocation()).size);"),
     ],
     "volume-floor": [
-        Edit("src/client/view_reader.h", "floor_ = std::max(floor_, version);", "std::ignore = version;"),
+        Edit("src/client/view_reader.h", "floor_ = version;", "std::ignore = version;"),
     ],
     "release-floor": [
         return_early("src/client/release_client.cc", "Task<> LoadFloor() {", "co_return"),

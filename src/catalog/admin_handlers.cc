@@ -7,6 +7,7 @@
 #include "catalog/cluster_status.h"
 #include "catalog/publish_policy.h"
 #include "catalog/publisher_rights.h"
+#include "cluster/clock_poll.h"
 #include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
 
@@ -44,8 +45,13 @@ template <typename Request>
 Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
   if (!request.request_id) co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
+  std::optional<WallTime> time;
+  if constexpr (std::is_same_v<Request, DeleteVolumeRequest>) {
+    time = co_await GetDeletionTime(replica_.context(), kCatalogGroup);
+    if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion4)) request.volume = VolumeId();
+  }
   const LogIndex topology_version = replica_.state().topology.version;
-  const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name);
+  const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name, time);
   LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), outcome.status());
   if (outcome.ok() && replica_.state().topology.version != topology_version) {
     co_await monitor_.WaitForTopologyPropagation();
@@ -247,6 +253,7 @@ Task<Result<typename Request::Response>> AdminHandlers::HandleForwarded(const Pe
 }
 
 void AdminHandlers::RegisterHandlers() {
+  ServeClockPolls(replica_.context());
   RpcServer& server = replica_.context().rpc_server;
   const auto register_queries = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);

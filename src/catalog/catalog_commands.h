@@ -87,6 +87,9 @@ struct DeleteVolumeCommand {
   RequestId request_id;
   std::string name;
   bool is_permanent = false;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  VolumeId volume;  // Feature version 4.
 };
 
 struct RestoreVolumeCommand {

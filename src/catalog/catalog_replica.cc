@@ -75,7 +75,8 @@ Task<Result<std::any>> CatalogReplica::ProposeInTerm(Term term, Buffer entry) {
   co_return co_await group_->Propose(std::move(entry));
 }
 
-Task<Result<Outcome>> CatalogReplica::Propose(CatalogCommand command, std::string caller_name) {
+Task<Result<Outcome>> CatalogReplica::Propose(CatalogCommand command, std::string caller_name,
+                                              std::optional<WallTime> time) {
   const LeaseKey key = GetChangedKey(command);
   if (key) ROWAN_CO_RETURN_IF_ERROR(CheckLeadership());
   const std::shared_ptr<LeaseAuthority> leases = leases_;
@@ -83,7 +84,8 @@ Task<Result<Outcome>> CatalogReplica::Propose(CatalogCommand command, std::strin
   const auto* topology_command = std::get_if<ChangeTopologyCommand>(&command);
   const FeatureVersion feature_version = std::max(
       state().topology.feature_version, topology_command ? topology_command->change.feature_version : FeatureVersion());
-  const CatalogEntry entry{std::move(command), std::move(caller_name), runtime().GetWallTime(), runtime().GetRandom()};
+  const CatalogEntry entry{std::move(command), std::move(caller_name), time.value_or(runtime().GetWallTime()),
+                           runtime().GetRandom()};
   ROWAN_CO_ASSIGN_OR_RETURN(const Buffer encoded,
                             (EncodeLogEntry<ReleasedCatalogLayout2, ReleasedCatalogLayout3>(entry, feature_version)));
   Task<Result<std::any>> proposal =

@@ -49,7 +49,9 @@ class CatalogReplica {
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncCatalogLeasesRequest request);
 
   // The command's own error is returned as the error. One that changes a current release first ends its leases.
-  Task<Result<Outcome>> Propose(CatalogCommand command, std::string caller_name = {});
+  // `time` replaces this node's wall time in the log entry.
+  Task<Result<Outcome>> Propose(CatalogCommand command, std::string caller_name = {},
+                                std::optional<WallTime> time = std::nullopt);
   // For the leader's tasks, which end with its term: repeats the proposal until it has been applied.
   Task<Status> ProposeUntilApplied(CatalogCommand command);
 

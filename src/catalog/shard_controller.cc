@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "catalog/keyed_tasks.h"
 #include "catalog/snapshot_cut.h"
+#include "cluster/clock_poll.h"
 #include "rpc/schema/volume_move.h"
 #include "runtime/synchronization.h"
 
@@ -13,6 +14,8 @@ constexpr Duration kShardCallTimeout = 2s;
 // The volume is unavailable from its freeze until the catalog has learned of the move.
 constexpr Duration kMovePollInterval = 20ms;
 constexpr Duration kPurgeCheckInterval = 1min;
+// It also delays the next task of a volume that is restored meanwhile.
+constexpr Duration kClockPollInterval = 1s;
 
 template <typename Request>
 Task<Status> CallUntilAnswered(CatalogReplica& replica, Request request) {
@@ -58,8 +61,14 @@ Task<> MoveVolume(CatalogReplica& replica, MoveShardVolumeRequest request) {
   LogInfo("moved volume {} from shard {} to shard {}", request.volume, request.group, request.target);
 }
 
-Task<> BeginPurge(CatalogReplica& replica, BeginVolumePurgeCommand command) {
-  std::ignore = co_await replica.ProposeUntilApplied(command);
+// This node's clock has reached `due_time`, but may be wrong.
+Task<> BeginPurge(CatalogReplica& replica, BeginVolumePurgeCommand command, WallTime due_time) {
+  const Result<ClockRange> clocks = co_await PollClocks(replica.context(), kCatalogGroup);
+  if (clocks.ok() && clocks->earliest >= due_time) {
+    std::ignore = co_await replica.ProposeUntilApplied(command);
+  } else {
+    co_await replica.runtime().Sleep(kClockPollInterval);
+  }
 }
 
 Task<> PurgeVolume(CatalogReplica& replica, VolumeInfo volume) {
@@ -96,7 +105,8 @@ Task<> RunShardController(CatalogReplica& replica) {
         volume_tasks.SpawnUnlessRunning(id, CreateVolume(replica, record));
       } else if (record.phase == VolumePhase::kDeleted &&
                  runtime.GetWallTime() - record.deletion_time >= restore_period) {
-        volume_tasks.SpawnUnlessRunning(id, BeginPurge(replica, {id, record.deletion_index}));
+        volume_tasks.SpawnUnlessRunning(
+            id, BeginPurge(replica, {id, record.deletion_index}, record.deletion_time + restore_period));
       } else if (record.move_target) {
         volume_tasks.SpawnUnlessRunning(
             id, MoveVolume(replica, {record.info.group, id, record.move_target, record.move_id}));

@@ -119,12 +119,16 @@ Status ApplyCommand(ApplyContext& context, const SetRedundancyCommand& command) 
 Status ApplyCommand(ApplyContext& context, const DeleteVolumeCommand& command) {
   CatalogState& state = context.state;
   const Result<VolumeInfo> volume = FindActiveVolume(state, command.name);
+  if (command.volume && (!volume.ok() || volume->id != command.volume)) {
+    return MakeError(ErrorCode::kConflict, "volume {:?} has been deleted or replaced since the command began",
+                     command.name);
+  }
   if (command.is_permanent) {
     const Result<std::vector<VolumeRecord*>> deleted = FindDeletedVolumes(state, command.name);
     if (deleted.ok() && volume.ok()) {
       return MakeError(ErrorCode::kConflict,
-                       "{0:?} names both a live and a deleted volume; to purge the deleted one, rename it first with "
-                       "`rowan volume restore {0} NEW_NAME`",
+                       "{0:?} names both a live and a deleted volume; `rowan volume purge {0}` purges "
+                       "the deleted one",
                        command.name);
     }
     if (deleted.ok()) {

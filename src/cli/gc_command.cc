@@ -14,15 +14,19 @@ constexpr Duration kStoreSilenceTimeout = 5s;
 
 struct GcArguments {
   Duration timeout = 10min;
+  bool purges_snapshots = false;
 
   void Declare(Command& command) {
     command.AddParameter("--timeout DURATION", timeout, "The limit for the shards, and then the stores (default 10m)");
+    command.AddFlag("--purge-deleted-snapshots", purges_snapshots,
+                    "Also purge the snapshots that could still be restored");
   }
 };
 
 class GarbageCollection {
  public:
-  GarbageCollection(AdminClient& admin, Duration timeout) : admin_(admin), timeout_(timeout) {}
+  GarbageCollection(AdminClient& admin, const GcArguments& arguments)
+      : admin_(admin), timeout_(arguments.timeout), purges_snapshots_(arguments.purges_snapshots) {}
 
   Task<> Run() {
     TaskGroup tasks;
@@ -57,6 +61,7 @@ class GarbageCollection {
   Task<> CollectShard(GroupId shard) {
     CollectGarbageRequest request{shard};
     request.progress = CollectionProgress();
+    request.keeps_deleted_snapshots = !purges_snapshots_;
     for (const TimePoint deadline = admin_.runtime().GetDeadline(timeout_); admin_.runtime().Now() < deadline;) {
       const auto report = co_await admin_.CallGroup(shard, request, kShardRoundTimeout);
       if (!report.ok()) {
@@ -88,6 +93,7 @@ class GarbageCollection {
 
   AdminClient& admin_;
   Duration timeout_;
+  bool purges_snapshots_;
   GarbageReport shard_totals_;
   StoreGarbageReport store_totals_;
   std::vector<std::string> problems_;
@@ -96,7 +102,7 @@ class GarbageCollection {
 
 Status RunGc(const GlobalOptions& options, const GcArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  GarbageCollection collection(*admin, arguments.timeout);
+  GarbageCollection collection(*admin, arguments);
   admin->runtime().Run(collection.Run());
   PrintResult(options, collection.ConvertToJson(), collection.FormatTotals());
   if (collection.problems().empty()) return {};
@@ -106,7 +112,7 @@ Status RunGc(const GlobalOptions& options, const GcArguments& arguments) {
 }  // namespace
 
 void AddGcCommand(Command& root) {
-  root.AddCommand("gc", "Reclaim the space of deleted files, deleted snapshots and overwritten data now", RunGc);
+  root.AddCommand("gc", "Reclaim the space of deleted files and overwritten data now", RunGc);
 }
 
 }  // namespace rowan

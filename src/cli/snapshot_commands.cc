@@ -63,8 +63,8 @@ Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
 struct NamedSnapshots {
   VolumeInfo volume;
   std::string name;
-  bool has_live = false;
-  bool has_deleted = false;
+  std::optional<SnapshotInfo> live;
+  std::optional<SnapshotInfo> deleted;
 
   std::string GetReference() const { return fmt::format("{}@{}", volume.name, name); }
 };
@@ -76,10 +76,23 @@ Result<NamedSnapshots> FindSnapshots(AdminClient& admin, const SnapshotArguments
   ROWAN_ASSIGN_OR_RETURN(found.volume, admin.FindVolume(arguments.reference.volume_name));
   for (const bool is_deleted : {false, true}) {
     ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(found.volume, ListSnapshotsQuery{is_deleted}));
-    (is_deleted ? found.has_deleted : found.has_live) =
-        std::ranges::count(snapshots, found.name, &SnapshotInfo::name) > 0;
+    const auto snapshot = std::ranges::find(snapshots, found.name, &SnapshotInfo::name);
+    if (snapshot != snapshots.end()) (is_deleted ? found.deleted : found.live) = *snapshot;
   }
   return found;
+}
+
+// Asks `question`, and then checks that the name has not passed to another snapshot or volume meanwhile.
+Status ConfirmChange(AdminClient& admin, const SnapshotArguments& arguments, const NamedSnapshots& expected,
+                     const std::string& question, bool is_confirmed) {
+  ROWAN_RETURN_IF_ERROR(ConfirmAction(question, is_confirmed));
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots actual, FindSnapshots(admin, arguments));
+  const auto get_identity = [](const NamedSnapshots& snapshots) {
+    return std::tuple(snapshots.volume.id, snapshots.live.value_or(SnapshotInfo()).version,
+                      snapshots.deleted.value_or(SnapshotInfo()).version);
+  };
+  if (get_identity(actual) == get_identity(expected)) return {};
+  return MakeError(ErrorCode::kConflict, "snapshot {} has changed since the command began", expected.GetReference());
 }
 
 Status SetDeleted(AdminClient& admin, const NamedSnapshots& snapshots, bool is_deleted) {
@@ -88,12 +101,9 @@ Status SetDeleted(AdminClient& admin, const NamedSnapshots& snapshots, bool is_d
   return CallDelegable(admin, request).status();
 }
 
-Status PurgeSnapshot(AdminClient& admin, const NamedSnapshots& snapshots) {
+Status PurgeLiveSnapshot(AdminClient& admin, const NamedSnapshots& snapshots) {
   const VolumeInfo& volume = snapshots.volume;
   const RequestId request_id = admin.CreateRequestId();
-  if (!snapshots.has_live) {
-    return admin.CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
-  }
   return admin.CallVolume(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
 }
 
@@ -117,37 +127,78 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*admin, arguments.snapshot));
   const std::string reference = snapshots.GetReference();
   const bool is_permanent = arguments.is_permanent;
-  if (!snapshots.has_live && !(is_permanent && snapshots.has_deleted)) {
-    return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", snapshots.volume.name, snapshots.name);
+  if (!snapshots.live) {
+    return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}{}", snapshots.volume.name, snapshots.name,
+                     is_permanent && snapshots.deleted ? "; `rowan snapshot purge` purges the deleted one" : "");
   }
-  if (is_permanent && snapshots.has_live && snapshots.has_deleted && !arguments.is_forced) {
+  if (!is_permanent && snapshots.deleted) {
+    ROWAN_ASSIGN_OR_RETURN(const ServerPool* pool, admin->GetGatewayPool());
+    if (pool->feature_version() < kFeatureVersion4) {
+      return MakeError(ErrorCode::kConflict,
+                       "until `rowan cluster upgrade`, this would purge the earlier deleted snapshot {0}; run `rowan "
+                       "snapshot purge {0}` first",
+                       reference);
+    }
+  }
+  if (is_permanent && snapshots.deleted && !arguments.is_forced) {
     return MakeError(ErrorCode::kConflict,
-                     "{:?} names both a live and a deleted snapshot; --force purges the live one, and `rowan gc` "
-                     "purges all deleted ones",
+                     "{:?} names both a live and a deleted snapshot; --force purges the live one, and `rowan snapshot "
+                     "purge` the deleted one",
                      reference);
   }
-  ROWAN_RETURN_IF_ERROR(ConfirmAction(
+  ROWAN_RETURN_IF_ERROR(ConfirmChange(
+      *admin, arguments.snapshot, snapshots,
       fmt::format("Delete snapshot {}{}?", reference, is_permanent ? " permanently" : ""), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(is_permanent ? PurgeSnapshot(*admin, snapshots)
+  ROWAN_RETURN_IF_ERROR(is_permanent ? PurgeLiveSnapshot(*admin, snapshots)
                                      : SetDeleted(*admin, snapshots, /*is_deleted=*/true));
   std::string text = fmt::format("Deleted snapshot {} permanently.", reference);
   if (!is_permanent) {
     text = fmt::format(
-        "Deleted snapshot {0}. For one day, or until `rowan gc`, `rowan snapshot restore {0}` undoes this.{1}",
-        reference, snapshots.has_deleted ? " The earlier deleted snapshot of that name was purged." : "");
+        "Deleted snapshot {0}. For one day, `rowan snapshot restore {0}` undoes this.{1}", reference,
+        snapshots.deleted
+            ? " The earlier deleted snapshot of that name was renamed; `rowan snapshot list --deleted` shows it."
+            : "");
   }
   PrintResult(options, {{"volume", snapshots.volume.name}, {"name", snapshots.name}, {"restorable", !is_permanent}},
               text);
   return {};
 }
 
+Result<NamedSnapshots> FindDeletedSnapshot(AdminClient& admin, const SnapshotArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(NamedSnapshots snapshots, FindSnapshots(admin, arguments));
+  if (snapshots.deleted) return snapshots;
+  return MakeError(ErrorCode::kNotFound, "volume {:?} has no deleted snapshot {:?}", snapshots.volume.name,
+                   snapshots.name);
+}
+
+struct PurgeArguments {
+  SnapshotArguments snapshot;
+  bool is_confirmed = false;
+
+  void Declare(Command& command) {
+    snapshot.Declare(command);
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+  }
+};
+
+Status RunPurge(const GlobalOptions& options, const PurgeArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindDeletedSnapshot(*admin, arguments.snapshot));
+  const std::string reference = snapshots.GetReference();
+  ROWAN_RETURN_IF_ERROR(ConfirmChange(*admin, arguments.snapshot, snapshots,
+                                      fmt::format("Purge the deleted snapshot {}?", reference),
+                                      arguments.is_confirmed));
+  const VolumeInfo& volume = snapshots.volume;
+  ROWAN_RETURN_IF_ERROR(
+      admin->CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, admin->CreateRequestId()}));
+  PrintResult(options, {{"volume", volume.name}, {"name", snapshots.name}},
+              fmt::format("Purged the deleted snapshot {}.", reference));
+  return {};
+}
+
 Status RunRestore(const GlobalOptions& options, const SnapshotArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
-  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*admin, arguments));
-  if (!snapshots.has_deleted) {
-    return MakeError(ErrorCode::kNotFound, "volume {:?} has no deleted snapshot {:?}", snapshots.volume.name,
-                     snapshots.name);
-  }
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindDeletedSnapshot(*admin, arguments));
   ROWAN_RETURN_IF_ERROR(SetDeleted(*admin, snapshots, /*is_deleted=*/false));
   PrintResult(options, {{"volume", snapshots.volume.name}, {"name", snapshots.name}},
               fmt::format("Restored snapshot {}.", snapshots.GetReference()));
@@ -161,6 +212,7 @@ void AddSnapshotCommands(Command& root) {
   group.AddCommand("create", "Create a snapshot; its default name is the time", RunCreate);
   group.AddCommand("list", "List a volume's snapshots, oldest first", RunList);
   group.AddCommand("delete", "Delete a snapshot; its mounts and exports continue", RunDelete);
+  group.AddCommand("purge", "Free the space of a deleted snapshot now", RunPurge);
   group.AddCommand("restore", "Restore a snapshot that was deleted within the last day", RunRestore);
 }
 

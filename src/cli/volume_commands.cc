@@ -11,6 +11,7 @@
 #include "cli/volume_space.h"
 #include "monitor/space_json.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -273,14 +274,22 @@ Status CheckUnmounted(AdminClient& admin, const VolumeInfo& volume) {
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   const Result<VolumeInfo> volume = admin->FindVolume(arguments.name);
-  // --purge also applies to a volume that is already deleted.
-  if (!volume.ok() && !(arguments.is_permanent && volume.code() == ErrorCode::kNotFound)) return volume.status();
+  if (arguments.is_permanent && volume.code() == ErrorCode::kNotFound) {
+    return MakeError(ErrorCode::kNotFound, "{}; `rowan volume purge {}` purges a deleted volume", volume.status(),
+                     arguments.name);
+  }
+  ROWAN_RETURN_IF_ERROR(volume);
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Delete volume {} and its snapshots{}?", arguments.name,
                                                   arguments.is_permanent ? " permanently" : ""),
                                       arguments.is_confirmed));
-  if (volume.ok() && !arguments.is_forced) ROWAN_RETURN_IF_ERROR(CheckUnmounted(*admin, *volume));
-  ROWAN_RETURN_IF_ERROR(
-      admin->CallCatalog(DeleteVolumeRequest{admin->CreateRequestId(), arguments.name, arguments.is_permanent}));
+  if (!arguments.is_forced) ROWAN_RETURN_IF_ERROR(CheckUnmounted(*admin, *volume));
+  // Before feature version 4 the catalog does not compare the id, and the question may have taken long.
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo current, admin->FindVolume(arguments.name));
+  if (current.id != volume->id) {
+    return MakeError(ErrorCode::kConflict, "volume {:?} has been replaced since the command began", arguments.name);
+  }
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(
+      DeleteVolumeRequest{admin->CreateRequestId(), arguments.name, arguments.is_permanent, volume->id}));
   PrintResult(
       options, {{"name", arguments.name}, {"restorable", !arguments.is_permanent}},
       arguments.is_permanent
@@ -327,6 +336,11 @@ struct RestoreArguments {
 
 Status RunRestore(const GlobalOptions& options, const RestoreArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  // While the volume is deleted, a name that a host has cached leads to an error. It must have expired before it could
+  // lead to the volume again, because another volume may take that name.
+  if (!arguments.new_name.empty() && arguments.new_name != arguments.name) {
+    admin->runtime().Run(admin->runtime().Sleep(kVolumeNameTimeout * 5 / 4));
+  }
   const RestoreVolumeRequest request{admin->CreateRequestId(), arguments.name, arguments.new_name};
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->CallCatalog(request));
   PrintResult(options, ConvertToJson(volume), fmt::format("Restored volume {}.", volume.name));

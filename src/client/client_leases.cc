@@ -28,7 +28,8 @@ Task<> ClientLeases::DropFromExternalCache(std::vector<LeaseKey> keys) {
 }
 
 LeaseClaim ClientLeases::BeginRead() const {
-  return {holder_.id(), !expiry_.HasPassed(pool_, kUsableLeaseDuration), pool_.options().cache_bytes > 0};
+  return {holder_.id(), !is_floor_unconfirmed_ && !expiry_.HasPassed(pool_, kUsableLeaseDuration),
+          pool_.options().cache_bytes > 0};
 }
 
 std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>& grant) {
@@ -88,7 +89,10 @@ Task<> ClientLeases::RunRenewals() {
     if (std::exchange(was_used_, false)) use_time = send_time;
     const Address previous_address = grantor_address_;
     const LeaseHolderId previous_id = holder_.id();
-    if ((co_await holder_.Renew()).ok()) expiry_ = renewal.Extend(kUsableLeaseDuration);
+    const bool is_renewed = (co_await holder_.Renew()).ok();
+    if (is_renewed) expiry_ = renewal.Extend(kUsableLeaseDuration);
+    // The first renewal directly follows an answer.
+    if (volume_ && (previous_id ? holder_.id() != previous_id : !is_renewed)) is_floor_unconfirmed_ = true;
     // The leases of the previous server or worker have been dropped. Its revocations would otherwise wait until they
     // expire.
     if (previous_id && holder_.id() != previous_id) {

@@ -29,6 +29,8 @@ class ClientLeases {
 
   // Call it when a read begins, before any cache is consulted.
   LeaseClaim BeginRead() const;
+  // Call it when the read that began with `claim` has been answered at or above the client's floor.
+  void ConfirmFloor(LeaseClaim claim) { is_floor_unconfirmed_ &= claim.is_unexpired; }
   // Nothing unless the lease is held.
   std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
   // True if what was cached under `ticket` is a fresh answer for the read that began with `claim` (I5).
@@ -51,6 +53,9 @@ class ClientLeases {
   // The server that the holder's id belongs to.
   Address grantor_address_;
   LeaseExpiry expiry_;
+  // Only the shard can tell that the floor belongs to a history that a restore has discarded (I7). So the leases of a
+  // new grantor are not claimed until it has answered a read.
+  bool is_floor_unconfirmed_ = false;
   bool was_used_ = false;
   // Whether a read has been answered from the cache since the renewals began.
   bool has_answered_ = false;

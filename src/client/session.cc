@@ -20,6 +20,11 @@ Operation ConvertToFeatureVersion2(Operation operation) {
   return operation;
 }
 
+// Unlike an operation's own kStale, this refusal precedes the deduplication, and the volume can be restored.
+bool IsVolumeDeleted(const Status& error) {
+  return error.code == ErrorCode::kStale && error.message.starts_with("volume ") && error.message.ends_with(" deleted");
+}
+
 }  // namespace
 
 Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
@@ -39,6 +44,7 @@ bool Session::TryResume(RetainedRecord& record) {
   state_ = std::move(state);
   record_ = std::move(record);
   next_sequence_ = state_.sequence_limit;
+  abandoned_count_ = state_.abandoned_sequences.size();
   for (const uint64_t sequence : journal_.ListInheritedSequences(id())) unfinished_sequences_.insert(sequence);
   return true;
 }
@@ -77,10 +83,29 @@ Task<Status> Session::WaitForResultWindow(uint64_t sequence) {
 void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
   FinishSequence(sequence);
   state_.abandoned_sequences.insert(sequence);
+  ++abandoned_count_;
   if (opens_file && state_.abandoned_creations.size() < kMaxAbandonedSequences) {
     state_.abandoned_creations.insert(sequence);
   }
   record_.Store(state_);
+}
+
+// Any later mutation refuses them. Deleting an absent pin changes nothing, needs no write grant, and is accepted by a
+// read-only volume and by every release.
+Task<Status> Session::ResolveAbandonedMutations() {
+  const uint64_t count = abandoned_count_;
+  const std::set<uint64_t> sequences = state_.abandoned_sequences;
+  const Status status = (co_await Mutate(DeletePin{})).status();
+  const bool is_resolved = (status.code == ErrorCode::kStale && !IsVolumeDeleted(status)) ||
+                           status.code == ErrorCode::kSessionExpired ||
+                           // Every attempt had a generation of the fenced gateway.
+                           (status.code == ErrorCode::kFenced && !pool_.options().allows_failover);
+  if (!is_resolved)
+    co_return status.ok() ? MakeError(ErrorCode::kCorrupt, "the shard has deleted an absent pin") : status;
+  resolved_count_ = std::max(resolved_count_, count);
+  for (const uint64_t sequence : sequences) state_.abandoned_sequences.erase(sequence);
+  record_.Store(state_);
+  co_return {};
 }
 
 Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, MutationOptions options) {
@@ -195,7 +220,8 @@ Task<Status> Session::WaitForRecalls(const Operation& operation) {
 Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t spread_bytes,
                                                         bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
-  bool has_refreshed_generation = false;
+  std::set<Generation> refused_generations;
+  Duration move_time{};  // Since the first attempt. The attempts on another shard begin then.
   Status fence_error;
   TransferWindow::Transfer transfer(pool_.upload_window(), request.data.size());
   if (!transfer.TryStart()) co_await transfer.WaitAndStart();
@@ -225,11 +251,14 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved) {
         generations_.erase(attempts.address());
       }
-      if (error.code == ErrorCode::kVolumeMoved) request.generation = Generation();
+      if (error.code == ErrorCode::kVolumeMoved) {
+        request.generation = Generation();
+        move_time = attempts.GetElapsedTime();
+      }
       // An immediate refusal means that the generation was out of date before this mutation began.
       if (error.code == ErrorCode::kFenced && !is_outcome_unknown &&
-          attempts.GetElapsedTime() < ServerPool::Attempts::kSilenceTimeout &&
-          !std::exchange(has_refreshed_generation, true)) {
+          attempts.GetElapsedTime() - move_time < ServerPool::Attempts::kSilenceTimeout &&
+          refused_generations.insert(*generation).second) {
         request.generation = Generation();
         continue;
       }
@@ -248,7 +277,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (!fence_error.ok() && error.code == ErrorCode::kUnavailable) {
       error = MakeError(error.code, "{}; {}", fence_error, error);
     }
-    if (is_outcome_unknown && BypassesDeduplication(error.code)) {
+    if (is_outcome_unknown && (BypassesDeduplication(error.code) || IsVolumeDeleted(error))) {
       co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
     }
     if (error.message.ends_with(kFreeingSpaceMessage)) co_return Status{ErrorCode::kNoSpace, error.message};

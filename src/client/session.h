@@ -34,6 +34,12 @@ class Session {
   // Whether the shard has yet to learn of one, which it does with the next mutation.
   bool has_abandoned_creations() const { return !state_.abandoned_creations.empty(); }
 
+  // Counts the abandoned mutations. Those up to resolved_count() have applied or never will.
+  uint64_t abandoned_count() const { return abandoned_count_; }
+  uint64_t resolved_count() const { return resolved_count_; }
+  // Makes the shard refuse the mutations that have been abandoned so far.
+  Task<Status> ResolveAbandonedMutations();
+
   SessionId id() const { return state_.id; }
 
  private:
@@ -67,6 +73,8 @@ class Session {
   State state_;
   RetainedRecord record_;
   uint64_t next_sequence_ = 1;
+  uint64_t abandoned_count_ = 0;
+  uint64_t resolved_count_ = 0;
   absl::btree_set<uint64_t> unfinished_sequences_;
   std::map<uint64_t, WaitQueue> result_window_waiters_;  // By sequence.
   std::map<Address, Generation> generations_;

@@ -5,7 +5,10 @@
 namespace rowan {
 namespace {
 
+constexpr Duration kResolutionRetryDelay = 50ms;
 constexpr Duration kCloseTimeout = 3s;
+// A client that is killed forgets what it has seen in at most this time, and so accepts a backup from that period.
+constexpr Duration kMinFloorSaveInterval = 1s;
 
 struct SavedState {
   using Format = StoredRecordFormat;
@@ -23,7 +26,9 @@ SessionKeeper::SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientO
       volume_(std::move(volume)),
       journal_(retained_memory(), [this](const MutationJournal::Entry& entry) {
         if (session_ && entry.session == session_->id()) session_->AbandonMutation(entry.sequence, entry.opens_file);
-      }) {}
+      }) {
+  if (!reader_.view().snapshot) reader_.SetBarrier(this);
+}
 
 Task<Status> SessionKeeper::Start() {
   SavedState saved = options_.state_path.empty() ? SavedState() : co_await state_file_.Load<SavedState>();
@@ -31,6 +36,7 @@ Task<Status> SessionKeeper::Start() {
   reader_.RaiseFloor(saved.floor);
   ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
   tasks_.Spawn(RunRenewals(/*is_resumed=*/false));
+  tasks_.Spawn(RunFloorSaver());
   co_return {};
 }
 
@@ -39,6 +45,8 @@ void SessionKeeper::Resume(RetainedRecord record) {
   record_ = std::move(record);
   reader_.RaiseFloor(state.floor);
   expired_sessions_ = std::move(state.expired_sessions);
+  // A predecessor of release 0.3 leaves none. The shard then compares `expired_sessions_`.
+  first_opening_version_ = state.first_opening_version;
   inodes_with_lost_locks_ = std::move(state.inodes_with_lost_locks);
   for (RetainedRecord& lock : TakeInheritedRecords(retained_memory(), RecordKind::kLockedInode)) {
     const auto inode = lock.Load<InodeId>();
@@ -54,6 +62,48 @@ void SessionKeeper::Resume(RetainedRecord record) {
   has_write_back_state_ |= state.has_write_back_state;
   RetainState();
   tasks_.Spawn(RunRenewals(/*is_resumed=*/true));
+  tasks_.Spawn(RunFloorSaver());
+}
+
+Task<Status> SessionKeeper::WaitForResolution() {
+  const std::shared_ptr<Session> session = session_;
+  const uint64_t count = session != nullptr ? session->abandoned_count() : 0;
+  const auto wait = [&]() -> Task<Status> {
+    // A resolution that is in progress may have begun before the last abandonment.
+    while (session == session_ && count > 0 && session->resolved_count() < count) {
+      if (resolver_.size() == 0) {
+        resolution_ = {};
+        resolver_.Spawn(ResolveMutations(session, resolution_));
+      }
+      const Future<Status> resolution = resolution_;
+      const Status status = co_await resolution.Get();
+      if (!status.ok() && !IsRetryable(status.code)) co_return status;
+      if (!status.ok()) co_await pool_.runtime().Sleep(kResolutionRetryDelay);
+    }
+    co_return {};
+  };
+  const Duration timeout = pool_.options().io_timeout;
+  const Status status =
+      co_await (timeout == Duration::zero() ? wait() : RunWithTimeout(pool_.runtime(), timeout, wait()));
+  if (!IsRetryable(status.code)) co_return status;
+  co_return MakeError(ErrorCode::kUnavailable, "a failed change of volume {:?} may still apply: {}", volume_.name,
+                      status);
+}
+
+// It has its own task, because a mutation that is cancelled with its reader would be abandoned too.
+Task<> SessionKeeper::ResolveMutations(std::shared_ptr<Session> session, Future<Status> result) {
+  result.Set(co_await session->ResolveAbandonedMutations());
+}
+
+Task<> SessionKeeper::RunFloorSaver() {
+  for (Version saved_floor = reader_.floor();; co_await pool_.runtime().Sleep(kMinFloorSaveInterval)) {
+    while (reader_.floor() == saved_floor) co_await reader_.floor_raised().Wait();
+    // OpenNewSession saves a session that `session_` does not have yet.
+    const Semaphore::Permit lock = co_await session_mutex_.Acquire();
+    saved_floor = reader_.floor();
+    RetainState();
+    co_await SaveState(session());
+  }
 }
 
 Task<Result<MutationResult>> SessionKeeper::Commit(Operation operation, BufferList data, MutationOptions options) {
@@ -145,12 +195,13 @@ Task<Status> SessionKeeper::ReplaceSession(SessionId expired_session) {
 Task<Result<MutationResult>> SessionKeeper::SendOpenSession(SessionId predecessor) {
   Session opener(pool_, reader_, journal_, retained_memory(), SessionId());
   while (true) {
-    Result<MutationResult> opened =
-        co_await opener.Mutate(OpenSession{options_.host_name,
-                                           predecessor,
-                                           options_.is_writer,
-                                           options_.is_exclusive,
-                                           {expired_sessions_.begin(), expired_sessions_.end()}});
+    Result<MutationResult> opened = co_await opener.Mutate(
+        OpenSession{options_.host_name,
+                    predecessor,
+                    options_.is_writer,
+                    options_.is_exclusive,
+                    {expired_sessions_.begin(), expired_sessions_.end()},
+                    pool_.feature_version() >= kFeatureVersion4 ? first_opening_version_ : Version()});
     if (opened.code() != ErrorCode::kConflict || !options_.is_exclusive) co_return opened;
     // It replaces only an exclusive session that is older than the floor, which this fresh read raises.
     ROWAN_CO_RETURN_IF_ERROR(co_await reader_.RunQuery(GetUsageQuery{}));
@@ -159,6 +210,7 @@ Task<Result<MutationResult>> SessionKeeper::SendOpenSession(SessionId predecesso
 
 Task<Status> SessionKeeper::OpenNewSession(SessionId predecessor) {
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened, co_await SendOpenSession(predecessor));
+  if (expired_sessions_.empty()) first_opening_version_ = opened.version;
   // Saved before its first use, so that a successor can close every session that has mutations in flight.
   co_await SaveState(opened.session);
   auto successor = std::make_shared<Session>(pool_, reader_, journal_, retained_memory(), opened.session);
@@ -178,7 +230,7 @@ Task<> SessionKeeper::SaveState(SessionId session) {
 
 void SessionKeeper::RetainState() {
   record_.Store(RetainedState{volume_, reader_.view().snapshot, session(), reader_.floor(), expired_sessions_,
-                              inodes_with_lost_locks_, has_write_back_state_});
+                              inodes_with_lost_locks_, has_write_back_state_, first_opening_version_});
 }
 
 Task<> SessionKeeper::RunRenewals(bool is_resumed) {
@@ -195,6 +247,10 @@ Task<> SessionKeeper::RunRenewals(bool is_resumed) {
     const Result<Version> version = co_await pool_.Call(std::move(request));
     if (version.ok()) learned_version = *version;
     RetainState();
+    // Otherwise a failed change could apply long after its call, if this host neither reads nor writes.
+    if (version.ok() && HasUnresolvedMutations()) {
+      std::ignore = co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, WaitForResolution());
+    }
     // Any mutation carries them to the shard.
     if (version.ok() && session_->has_abandoned_creations()) {
       std::ignore = co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Commit(NoOperation{}, {}, {}));

@@ -17,11 +17,15 @@ struct RetainedState {
   std::set<SessionId> expired_sessions;
   std::set<InodeId> inodes_with_lost_locks;
   bool has_write_back_state = false;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  Version first_opening_version;  // As in OpenSession.
 };
 
-class SessionKeeper {
+class SessionKeeper final : private ReadBarrier {
  public:
   SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientOptions options, VolumeInfo volume);
+  ~SessionKeeper() override { reader_.SetBarrier(nullptr); }
 
   // Call one of these two first. `record` has a RetainedState.
   Task<Status> Start();
@@ -46,6 +50,12 @@ class SessionKeeper {
   Task<Status> Close();
 
  private:
+  bool HasUnresolvedMutations() const override {
+    return session_ != nullptr && session_->resolved_count() < session_->abandoned_count();
+  }
+  Task<Status> WaitForResolution() override;
+  Task<> ResolveMutations(std::shared_ptr<Session> session, Future<Status> result);
+  Task<> RunFloorSaver();
   std::vector<InodeId> ListLockedInodes() const;
   Task<> ReclaimLocks(Session& successor, SessionId expired_session);
   Task<Status> ReplaceSession(SessionId expired_session);
@@ -65,12 +75,15 @@ class SessionKeeper {
   // Null after Close. Mutations in flight keep an expired session's object alive.
   std::shared_ptr<Session> session_;
   std::set<SessionId> expired_sessions_;
+  Version first_opening_version_;
   Semaphore session_mutex_{1};
+  Future<Status> resolution_;  // Of the task in `resolver_`.
   WaitQueue mutation_started_;
   std::map<InodeId, RetainedRecord> locked_inodes_;
   std::set<InodeId> inodes_with_lost_locks_;
   bool has_write_back_state_ = options_.uses_write_back;
   std::function<std::vector<InodeId>()> list_held_inodes_;
+  TaskGroup resolver_;
   TaskGroup tasks_;
 };
 

@@ -127,14 +127,20 @@ Task<> ViewReader::ReturnLeases() {
   if (leased_) co_await leased_->leases.Close();
 }
 
-Status ViewReader::AcceptVersion(Version version, Version request_floor) {
+Status ViewReader::AcceptVersion(Version version, Version request_floor, LeaseClaim claim) {
   if (version < request_floor) {
     ++pool_.runtime().metrics().GetValue("client_replies_below_floor_total");
     return MakeError(ErrorCode::kUnavailable, "server answered at version {}, below the floor {}", version,
                      request_floor);
   }
   RaiseFloor(version);
+  if (leased_) leased_->leases.ConfirmFloor(claim);
   return {};
+}
+
+Task<Result<BufferList>> ViewReader::ReadAfterBarrier(InodeId inode, ByteRange range) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await barrier_->WaitForResolution());
+  co_return co_await ReadWithOverlay(inode, range);
 }
 
 Task<Result<DirectoryPage>> ViewReader::ListNames(ReadDirectoryQuery query) {
@@ -149,6 +155,7 @@ Task<Result<DirectoryPage>> ViewReader::ListNames(ReadDirectoryQuery query) {
 }
 
 std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& query) {
+  if (IsBlocked()) return std::nullopt;
   const AnswerCache::Entry* entry = leased_->FindAnswer(leased_->leases.BeginRead(), view_.volume, query);
   const Attributes* attributes = entry ? GetAttributes(entry->answer) : nullptr;
   if (attributes == nullptr) return std::nullopt;
@@ -162,6 +169,7 @@ Task<> ViewReader::Prefetch(Query query) {
 }
 
 Task<std::optional<Attributes>> ViewReader::PeekAttributes(GetAttributesQuery query) {
+  if (IsBlocked() && !(co_await barrier_->WaitForResolution()).ok()) co_return std::nullopt;
   std::optional<Result<Answer>> answer = overlay_ != nullptr ? overlay_->AnswerLocally(query) : std::nullopt;
   if (!answer) answer = co_await RunUntypedQuery(query, /*is_prefetch=*/true);
   const Attributes* const attributes = GetAttributes(*answer);
@@ -228,7 +236,7 @@ Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) 
       // These errors describe no version of the view.
       const ErrorCode code = response->answer.code();
       const bool has_version = !IsRetryable(code) && (response->answer.ok() || response->version);
-      error = has_version ? AcceptVersion(response->version, request.query.floor) : response->answer.status();
+      error = has_version ? AcceptVersion(response->version, request.query.floor, claim) : response->answer.status();
     }
     if (response.ok() && error.ok()) {
       const auto* page = response->answer.ok() ? std::get_if<DirectoryPage>(&*response->answer) : nullptr;
@@ -294,7 +302,7 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
     const ReadRequest request{view_, floor_, inode, range, claim};
     Result<ReadResponse> response =
         co_await (std::exchange(is_direct, false) ? direct_reader_.Read(attempts, request) : attempts.Call(request));
-    const Status error = response.ok() ? AcceptVersion(response->version, request.floor) : response.status();
+    const Status error = response.ok() ? AcceptVersion(response->version, request.floor, claim) : response.status();
     if (error.ok() && NeedsRecall(response->write_lease_holder)) {
       transfer.Release();
       ROWAN_CO_RETURN_IF_ERROR(co_await RecallLease(LeaseKind::kWriteLease, inode));

@@ -27,6 +27,15 @@ class ReadOverlay {
   virtual Task<Result<BufferList>> ReadRange(InodeId inode, ByteRange range) = 0;
 };
 
+// A mutation that has failed with an unknown outcome must not apply after a later read has missed it (I4).
+class ReadBarrier {
+ public:
+  virtual ~ReadBarrier() = default;
+  virtual bool HasUnresolvedMutations() const = 0;
+  // Completes when each mutation that has been abandoned so far has applied or never will.
+  virtual Task<Status> WaitForResolution() = 0;
+};
+
 class ViewReader {
  public:
   ViewReader(ServerPool& pool, View view);
@@ -35,6 +44,7 @@ class ViewReader {
 
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> RunQuery(TypedQuery query) {
+    if (IsBlocked()) ROWAN_CO_RETURN_IF_ERROR(co_await barrier_->WaitForResolution());
     ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, co_await (overlay_ != nullptr ? overlay_->AnswerQuery(std::move(query))
                                                                            : QueryCommittedState(std::move(query))));
     auto* typed_answer = std::get_if<typename TypedQuery::Answer>(&answer);
@@ -60,11 +70,12 @@ class ViewReader {
 
   // One version of at most kMaxIoBytes (I6); short only at the end of the file.
   Task<Result<BufferList>> Read(InodeId inode, ByteRange range) {
-    return overlay_ != nullptr ? overlay_->ReadRange(inode, range) : ReadCommitted(inode, range);
+    return IsBlocked() ? ReadAfterBarrier(inode, range) : ReadWithOverlay(inode, range);
   }
   // Walks `path` from the root without following symlinks.
   Task<Result<Attributes>> ResolvePath(std::string path);
 
+  void SetBarrier(ReadBarrier* barrier) { barrier_ = barrier; }
   // Makes Ask and Read go through `overlay`, which may be null. It uses the next two functions in their place.
   void SetOverlay(ReadOverlay* overlay) { overlay_ = overlay; }
   Task<Result<Answer>> QueryCommittedState(Query query) { return RunUntypedQuery(std::move(query)); }
@@ -96,12 +107,20 @@ class ViewReader {
   Version floor() const { return floor_; }
   // A snapshot has none: it answers at its own version, whatever its session has seen of the live volume.
   void RaiseFloor(Version version) {
-    if (!view_.snapshot) floor_ = std::max(floor_, version);
+    if (view_.snapshot || version <= floor_) return;
+    floor_ = version;
+    floor_raised_.NotifyAll();
   }
+  WaitQueue& floor_raised() { return floor_raised_; }
 
  private:
   struct LeasedState;
 
+  bool IsBlocked() const { return barrier_ != nullptr && barrier_->HasUnresolvedMutations(); }
+  Task<Result<BufferList>> ReadAfterBarrier(InodeId inode, ByteRange range);
+  Task<Result<BufferList>> ReadWithOverlay(InodeId inode, ByteRange range) {
+    return overlay_ != nullptr ? overlay_->ReadRange(inode, range) : ReadCommitted(inode, range);
+  }
   Task<Result<Answer>> RunUntypedQuery(Query query, bool is_prefetch = false);
   Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim, bool may_spread);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
@@ -109,11 +128,13 @@ class ViewReader {
   // The lease that keeps `answer` from being fresh, if there is one.
   std::optional<Recall> FindRecall(const Query& query, const Result<Answer>& answer) const;
   // Checks a reply's version against the floor that its request carried, and raises the floor.
-  Status AcceptVersion(Version version, Version request_floor);
+  Status AcceptVersion(Version version, Version request_floor, LeaseClaim claim);
 
   ServerPool& pool_;
   View view_;
   Version floor_;
+  WaitQueue floor_raised_;
+  ReadBarrier* barrier_ = nullptr;
   ReadOverlay* overlay_ = nullptr;
   bool requests_writer_leases_ = false;
   bool spreads_all_reads_ = false;

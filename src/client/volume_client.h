@@ -1,9 +1,9 @@
 // One session on one volume: mutations that apply exactly once across failover (I3, I4), and fresh reads.
 //
-// Cancelling a mutation abandons it: it may still apply, but never after a later one. When the session has expired the
-// client opens another, unless it was exclusive. Mutations whose outcome was unknown then fail, and pins are gone. It
-// reclaims its locks, unless another host has locked their file meanwhile. Every change then fails until ForgetLocks of
-// that file, because a lock may guard any other file.
+// Cancelling a mutation abandons it: it may still apply, but never after a later mutation or read. When the session has
+// expired the client opens another, unless it was exclusive. Mutations whose outcome was unknown then fail, and pins
+// are gone. It reclaims its locks, unless another host has locked their file meanwhile. Every change then fails until
+// ForgetLocks of that file, because a lock may guard any other file.
 #pragma once
 
 #include <functional>

@@ -65,7 +65,11 @@ Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
   for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
     const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
     if (!summary.ok() || !summary->has_deleted_snapshots) continue;
-    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(PurgeDeletedSnapshots{volume, min_age}));
+    std::optional<WallTime> time;
+    if (min_age > Duration::zero()) {
+      ROWAN_CO_ASSIGN_OR_RETURN(time, co_await shard_.GetExpiryTime());
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(PurgeDeletedSnapshots{volume, min_age}, time));
   }
   co_return Status{};
 }
@@ -73,7 +77,8 @@ Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
 Task<> ExpiryMonitor::PurgeAuditRecords() {
   for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
     if (!shard_.state().queries().HasExpiredAuditRecords(volume, runtime_.GetWallTime())) continue;
-    std::ignore = co_await shard_.Propose(ExpireAuditRecords{volume});
+    const Result<WallTime> time = co_await shard_.GetExpiryTime();
+    if (time.ok()) std::ignore = co_await shard_.Propose(ExpireAuditRecords{volume}, *time);
   }
 }
 

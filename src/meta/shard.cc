@@ -1,5 +1,6 @@
 #include "meta/shard.h"
 
+#include "cluster/clock_poll.h"
 #include "meta/released_layout.h"
 #include "raft/entry_encoding.h"
 
@@ -53,10 +54,17 @@ Status Shard::CheckStorage() const {
   return status.ok() ? status : MakeError(ErrorCode::kUnavailable, "shard {} is damaged here: {}", group_.id(), status);
 }
 
-Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation) {
+Task<Result<WallTime>> Shard::GetExpiryTime() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const ClockRange clocks, co_await PollClocks(context_, group_.id()));
+  co_return clocks.earliest;
+}
+
+Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation, std::optional<WallTime> time) {
   const FeatureVersion feature_version = std::max(context_.cluster.topology().feature_version, kMinFeatureVersion);
+  const Term term = feature_version >= kFeatureVersion4 ? group_.GetLeaderTerm() : Term();
   Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout2, ReleasedShardLayout3>(
-      ShardCommand{context_.runtime.GetWallTime(), std::move(operation), feature_version}, feature_version);
+      ShardCommand{time ? *time : context_.runtime.GetWallTime(), std::move(operation), feature_version, term},
+      feature_version);
   // The caller may have learned of an upgrade before this node has.
   if (!entry.ok()) co_return Status{ErrorCode::kUnavailable, entry.status().message};
   Result<std::any> result = co_await group_.Propose(*std::move(entry));

@@ -17,9 +17,10 @@ class Shard {
   // Do not keep the reference across a co_await.
   ShardState& state();
 
+  // `time` replaces this node's wall time in the log entry.
   template <typename Command>
-  Task<Result<typename Command::Response>> Propose(Command command) {
-    ROWAN_CO_ASSIGN_OR_RETURN(std::any result, co_await ProposeOperation(std::move(command)));
+  Task<Result<typename Command::Response>> Propose(Command command, std::optional<WallTime> time = std::nullopt) {
+    ROWAN_CO_ASSIGN_OR_RETURN(std::any result, co_await ProposeOperation(std::move(command), time));
     auto* typed_result = std::any_cast<Result<typename Command::Response>>(&result);
     ROWAN_CHECK(typed_result != nullptr);
     co_return std::move(*typed_result);
@@ -61,6 +62,9 @@ class Shard {
     co_return co_await RunQuery(std::move(read));
   }
 
+  // The time with which a period of retention is compared (cluster/clock_poll.h).
+  Task<Result<WallTime>> GetExpiryTime();
+
   // kUnavailable if anything read from state() may be wrong.
   Status CheckStorage() const;
   CommitPoint GetCommitPoint() const { return group_.GetCommitPoint(); }
@@ -68,7 +72,7 @@ class Shard {
   WaitQueue& proposal_completed() { return proposal_completed_; }
 
  private:
-  Task<Result<std::any>> ProposeOperation(ShardOperation operation);
+  Task<Result<std::any>> ProposeOperation(ShardOperation operation, std::optional<WallTime> time);
 
   NodeContext context_;
   RaftGroup& group_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/clock_poll.h"
 #include "lease/lease_keys.h"
 #include "meta/request_log.h"
 
@@ -133,7 +134,9 @@ bool EndsAllReadLeases(const Request& request) {
 Task<Result<GarbageReport>> CompactAndCollect(Runtime& runtime, CollectGarbageRequest request,
                                               ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
                                               GarbageCollector& collector) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
+  if (!request.keeps_deleted_snapshots) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
+  }
   // The first pass may have begun before the request, and the second can leave objects sparse for the third.
   constexpr uint32_t kMaxCompactionPasses = 3;
   CollectionProgress progress = request.progress.value_or(CollectionProgress());
@@ -232,6 +235,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleSpaceQuery<ScanUserUsageRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ListUserQuotasRequest>);
   server.Register(this, &ShardService::HandleListAuditRecords);
+  ServeClockPolls(context_);
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -326,7 +330,11 @@ Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request re
     // A later cut finds a lease only by the mark that this removes.
     co_return co_await ProposeCut(ConvertFields<Command>(request), request.inode);
   }
-  co_return co_await shard_.Propose(ConvertFields<Command>(std::move(request)));
+  std::optional<WallTime> time;
+  if constexpr (std::is_same_v<Request, SetSnapshotDeletedRequest>) {
+    if (request.is_deleted) time = co_await GetDeletionTime(context_, request.group);
+  }
+  co_return co_await shard_.Propose(ConvertFields<Command>(std::move(request)), time);
 }
 
 template <typename Request, typename Command>

@@ -181,8 +181,8 @@ def check_content(cluster):
     cluster.run("release", "publish", "assets")
     assert (releases / "current").readlink() == Path("releases/3")
     assert (releases / "current/assets/added").read_text() == "old"
-    for options in ([], ["--purge"]):
-        cluster.run("snapshot", "delete", "assets", "new", *options)
+    for command in ("delete", "purge"):
+        cluster.run("snapshot", command, "assets", "new")
     assert cluster.run_json("snapshot", "list", "assets", "--deleted") == []
     cluster.run("fsck")
 

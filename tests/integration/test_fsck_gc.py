@@ -93,5 +93,5 @@ def test_gc_frees_overwritten_data_unless_snapshot_covers_it(cluster):
     cluster.run("export", "assets@old:intact", cluster.root / "exported")
     assert (cluster.root / "exported").read_bytes() == expected
     cluster.run("snapshot", "delete", "assets", "old")
-    assert cluster.run_json("gc")["deleted_bytes"] == 8 * MIB
+    assert cluster.run_json("gc", "--purge-deleted-snapshots")["deleted_bytes"] == 8 * MIB
     assert cluster.run_json("fsck")["object_bytes"] == len(MARKER) + len(b"short")

@@ -111,7 +111,7 @@ def test_open_file_survives_restarts_and_never_shows_another_snapshot(shots_clus
             assert not is_stale() and old.stat().st_ino == os.fstat(file.fileno()).st_ino
         shots_cluster.run("snapshot", "delete", "shots", "monday")
         assert not old.exists() and os.listdir(client.path / ".snapshots") == []
-        shots_cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+        shots_cluster.run("snapshot", "purge", "shots", "monday")
         fill_file(b"b")
         with open(old, "rb") as new_file:
             assert new_file.read(1) == b"b"

@@ -40,8 +40,7 @@ def test_buffering_hosts_fill_the_quota_exactly_and_lose_no_write(shots_cluster)
     assert write_until_error(roots[0] / "late") == 0
 
 
-@pytest.mark.parametrize("frees_room", [False, True])
-def test_late_write_of_a_paused_host_is_saved_only_within_the_quota(shots_cluster, frees_room):
+def test_late_write_of_a_paused_host_keeps_its_room(shots_cluster):
     shots_cluster.run("volume", "resize", "shots", "--quota", "4M")
     holder, other = shots_cluster.mount("shots", "--write-back"), shots_cluster.mount("shots")
     log_bytes = MIB // 16
@@ -49,18 +48,11 @@ def test_late_write_of_a_paused_host_is_saved_only_within_the_quota(shots_cluste
         file.write(bytes(log_bytes))
         os.kill(holder.get_pid(), signal.SIGSTOP)
         try:
-            frame_bytes = write_until_error(other.path / "frame")
-            # The holder may have saved its write before the pause.
-            assert frame_bytes in (4 * MIB, 4 * MIB - log_bytes)
-            if frees_room:
-                frame_bytes = 4 * MIB - log_bytes
-                os.truncate(other.path / "frame", frame_bytes)
+            frame_bytes = write_until_error(other.path / "frame", errno.EIO)
         finally:
             os.kill(holder.get_pid(), signal.SIGCONT)
-        if frame_bytes == 4 * MIB:
-            with pytest.raises(OSError, match="quota exceeded"):
-                file.close()
-    assert (other.path / "log").stat().st_size == 4 * MIB - frame_bytes
+    assert (other.path / "log").stat().st_size == log_bytes
+    assert log_bytes + frame_bytes + write_until_error(other.path / "rest") == 4 * MIB
 
 
 def test_new_quota_applies_to_an_open_file_and_loses_no_buffered_write(shots_cluster):

@@ -6,7 +6,6 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kNameTimeout = 1s;
 // Path walks renew the root's attributes too, so they must ask the catalog rarely, and wait for it only briefly.
 constexpr Duration kRootAttributeTimeout = 30s;
 constexpr Duration kRefreshTimeout = 100ms;
@@ -63,6 +62,7 @@ Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*direc
   if (name.starts_with('.')) {
     co_return MakeError(ErrorCode::kNotFound);
   }
+  const TimePoint expiry_time = runtime().Now() + kVolumeNameTimeout;
   Result<KnownName> resolved = co_await ResolveName(name);
   // The gateway's cache may have confirmed a volume whose name another has just taken.
   if (MeansAbsence(resolved.code()) && known_names_.erase(name) > 0) {
@@ -84,7 +84,7 @@ Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*direc
     co_return resolved.status();
   }
   fuse_entry_param entry = MakeEntry(known->second.attributes, known->second.node, 0);
-  entry.entry_timeout = ConvertToSeconds(kNameTimeout);
+  entry.entry_timeout = resolved.ok() ? ConvertToSeconds(std::max(expiry_time - runtime().Now(), Duration::zero())) : 0;
   co_return ReplyEntry(request, entry);
 }
 

@@ -145,8 +145,11 @@ struct DeleteVolumeRequest {
 
   RequestId request_id;
   std::string name;
-  // Purges at once. If no volume has `name`, it purges the deleted volumes that had it.
+  // Purges at once. If no volume has `name` and `volume` is not set, it purges the deleted volumes that had it.
   bool is_permanent = false;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  VolumeId volume;  // If set, kConflict unless this live volume has `name`.
 };
 
 // Frees a deleted volume's space now. kConflict if the volume is live; it succeeds if the volume is already purged.

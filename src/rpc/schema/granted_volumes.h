@@ -8,6 +8,9 @@
 
 namespace rowan {
 
+// How long after the start of its lookup the kernel may use the name of a volume.
+inline constexpr Duration kVolumeNameTimeout = 1s;
+
 // A fresh read of the catalog: the file volumes that the caller may read.
 struct ListGrantedVolumesRequest {
   static constexpr Method kMethod{560, "ListGrantedVolumes", Role::kClient};

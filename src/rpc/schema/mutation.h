@@ -29,6 +29,9 @@ struct OpenSession {
   static constexpr size_t kBaseFieldCount = 4;
   // The expired sessions of the same process, whose open files this session goes on writing and may finish.
   std::vector<SessionId> continued_sessions;
+  // The version at which that process opened its first session. If an exclusive session has been opened since, this
+  // one is read-only, so that a fence outlasts the fenced session. Feature version 4.
+  Version first_opening_version;
 
   OperationProperties GetProperties() const {
     return {is_writer || is_exclusive ? RequiredGrant::kWrite : RequiredGrant::kRead, FileEffect::kNone,

@@ -101,7 +101,8 @@ struct DeleteSnapshotRequest {
   LogIndex attempt;  // As in CreateSnapshotRequest. It counts even if the name does not exist yet.
 };
 
-// Deletes a snapshot so that it can be restored, or restores it. It replaces an earlier deleted one of that name.
+// Deletes a snapshot so that it can be restored, or restores it. An earlier deleted one of that name is renamed, or,
+// before feature version 4, purged.
 struct SetSnapshotDeletedRequest {
   static constexpr Method kMethod{322, "SetSnapshotDeleted", Role::kServer};
   using Response = Empty;
@@ -215,7 +216,7 @@ struct GarbageReport {
 };
 
 // Does a bounded amount of reclamation, compaction and deletion now, without the grace period. It also purges the
-// deleted snapshots.
+// deleted snapshots, unless `keeps_deleted_snapshots` is set.
 struct CollectGarbageRequest {
   static constexpr Method kMethod{321, "CollectGarbage", Role::kAdmin};
   using Response = GarbageReport;
@@ -224,6 +225,7 @@ struct CollectGarbageRequest {
 
   static constexpr size_t kBaseFieldCount = 1;
   std::optional<CollectionProgress> progress;
+  bool keeps_deleted_snapshots = false;
 };
 
 // Sent when a write finds the stores full. The response is true if the shard has freed space or is about to.

@@ -5,6 +5,7 @@
 
 #include "volume/backup/backup_state.h"
 #include "volume/map/map_reader.h"
+#include "volume/map/version_history.h"
 #include "volume/operations/audit_state.h"
 #include "volume/operations/quota_state.h"
 #include "volume/shard/compaction_hints.h"
@@ -58,6 +59,8 @@ struct VolumeHeader {
   // The files in kRemovalQueue whose Inode::removed_bytes may be too low, so that reclamation changes their attributes.
   std::set<InodeId> files_with_estimated_allocation;
   AuditState audit;
+  VersionHistory version_history;  // Feature version 4.
+  SessionId first_writer_session;  // The one that was opened at `first_writer_version`. Feature version 4.
 };
 
 struct LiveVolume {

@@ -72,6 +72,26 @@ void FinishAbandonedCreations(const OperationContext& context, const Session& se
   }
 }
 
+Status MakeExpiryError(SessionId session) {
+  return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", session);
+}
+
+// The client takes a final `refusal` for the outcome of all attempts, including those that came before its cause.
+OperationResult RefuseMutation(const OperationContext& context, const Mutation& mutation, const Status& refusal) {
+  if (IsRetryable(refusal.code) || std::holds_alternative<OpenSession>(mutation.operation)) return refusal;
+  Cached<Session>& session = LoadSession(context.volume, mutation.session);
+  if (!IsOpenFor(session, mutation.principal)) return MakeExpiryError(mutation.session);
+  if (const auto found = session->results.find(mutation.sequence); found != session->results.end()) {
+    return ConvertResult<MutationResult>(found->second);
+  }
+  // A delayed attempt must not apply after a promotion. BeginSequence would drop the results of abandoned creations.
+  if (context.feature_version >= kFeatureVersion4 && mutation.abandoned_creations.empty()) {
+    ROWAN_RETURN_IF_ERROR(BeginSequence(context.volume, session, mutation));
+    RecordResult(context.volume, session, mutation.sequence, refusal);
+  }
+  return refusal;
+}
+
 OperationResult ApplySessionOpening(const OperationContext& context, const Mutation& mutation) {
   LiveVolume& volume = context.volume;
   auto operation = std::get<OpenSession>(mutation.operation);
@@ -94,6 +114,12 @@ OperationResult ApplySessionOpening(const OperationContext& context, const Mutat
 }  // namespace
 
 Status CheckFloor(const LiveVolume& volume, Version floor) {
+  if (volume.header.version_history.WasSkipped(floor)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the volume has never had the version {}, which this client has seen; if the cluster was restored "
+                     "from a backup, mount the volume again with an empty state directory",
+                     floor);
+  }
   if (floor <= volume.header.version) return {};
   return MakeError(ErrorCode::kUnavailable, "volume is at version {}, below the floor {}", volume.header.version,
                    floor);
@@ -106,16 +132,18 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   if (mutation.needs_mirror_round && !is_mirror_write) {
     return MakeError(ErrorCode::kReadOnly, "session {} belongs to no mirror round", context.session);
   }
+  // In another history, the session's id may belong to another client.
+  if (context.feature_version >= kFeatureVersion4) ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
   if (!is_mirror_write && !LeavesRecordsUnchanged(volume.header, mutation)) {
-    ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+    if (Status status = CheckNotStaging(volume.header); !status.ok()) return RefuseMutation(context, mutation, status);
   }
   if (properties.deduplication == Deduplication::kOpensSession) {
     return admission.ok() ? ApplySessionOpening(context, mutation) : admission;
   }
   Cached<Session>& session = LoadSession(volume, mutation.session);
   if (!IsOpenFor(session, mutation.principal)) {
-    if (properties.deduplication == Deduplication::kClosesSession) return MutationResult{volume.header.version};
-    return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);
+    if (properties.deduplication == Deduplication::kClosesSession) return MutationResult{volume.GetVisibleVersion()};
+    return MakeExpiryError(mutation.session);
   }
   FinishAbandonedCreations(context, session.value, mutation);
   ROWAN_ASSIGN_OR_RETURN(const Result<RecordedResult>* earlier_result, BeginSequence(volume, session, mutation));

@@ -16,17 +16,24 @@ struct QuotaReservation {
   using Format = StoredRecordFormat;
   uint64_t reserved_bytes = 0;
   WallTime shortage_time{};  // When an operation last had to wait for these bytes.
+
+  static constexpr size_t kBaseFieldCount = 2;
+  uint64_t retained_bytes = 0;  // Of broken leases. No recall can free them. Feature version 4.
 };
 
 // A row of kAllowances: the shard's account of a WriteAllowance.
 struct Allowance {
   using Format = StoredRecordFormat;
   uint64_t GetReservedBytes() const { return is_reserved ? limit_bytes - committed_bytes : 0; }
+  uint64_t GetRetainedBytes() const { return silent_holder ? limit_bytes - committed_bytes : 0; }
 
   Version epoch;  // Of the lease.
   uint64_t committed_bytes = 0;
   uint64_t limit_bytes = 0;
   bool is_reserved = false;  // False if the lease is broken, or began before the volume had a quota.
+
+  static constexpr size_t kBaseFieldCount = 4;
+  SessionId silent_holder;  // Of a broken lease, while that session is open. Feature version 4.
 };
 
 // A row of kUserAccounts.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/operations/sessions.h"
+
 namespace rowan::volume {
 namespace {
 
@@ -15,12 +17,15 @@ constexpr uint64_t kMaxAllowanceBytes = 64 * kMiB;
 constexpr uint64_t kRoomDivisor = 4;
 // Longer than a client's interval between retries.
 constexpr Duration kShortageDuration = 3s;
+constexpr size_t kMaxRetainedAllowanceCount = 4096;  // Of one session.
 constexpr size_t kMaxListedAllowanceCount = 512;
 
 // The state of one quota.
 struct Budget {
   bool HasRoom(uint64_t byte_count) const { return quota_bytes == 0 || used_bytes + byte_count <= quota_bytes; }
-  bool HasUnreservedRoom(uint64_t byte_count) const { return HasRoom(reservation.reserved_bytes + byte_count); }
+  bool HasUnreservedRoom(uint64_t byte_count) const {
+    return HasRoom(reservation.reserved_bytes + reservation.retained_bytes + byte_count);
+  }
   bool NeedsRecall(uint64_t byte_count) const {
     return byte_count > 0 && reservation.reserved_bytes > 0 && !HasUnreservedRoom(byte_count);
   }
@@ -32,7 +37,7 @@ struct Budget {
   // The most that a lease may have reserved, including its present `own_bytes`.
   uint64_t ComputeShare(WallTime time, uint64_t own_bytes) const {
     if (quota_bytes == 0) return kMaxAllowanceBytes;
-    const uint64_t taken_bytes = used_bytes + reservation.reserved_bytes - own_bytes;
+    const uint64_t taken_bytes = used_bytes + reservation.reserved_bytes + reservation.retained_bytes - own_bytes;
     return HasShortage(time) || taken_bytes >= quota_bytes ? 0 : (quota_bytes - taken_bytes) / kRoomDivisor;
   }
 
@@ -88,6 +93,10 @@ Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint3
                      total.used_bytes, volume_bytes, total.quota_bytes);
   }
   ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, user_bytes));
+  if (!total.HasRoom(total.reservation.retained_bytes + volume_bytes) ||
+      !user.HasRoom(user.reservation.retained_bytes + user_bytes)) {
+    return MakeError(ErrorCode::kIoError, "the remaining quota is reserved for the buffered writes of a silent host");
+  }
   // A recall waits for buffered changes, so they must not wait for a recall. See CheckLateChange for broken leases.
   if (context.is_buffered) return {};
   return CheckReservations(context, volume_bytes, user_id, user_bytes);
@@ -100,6 +109,10 @@ uint64_t ComputeReservation(const OperationContext& context, uint32_t user_id, c
       {std::clamp(kAllowanceGrowthFactor * allowance.committed_bytes, kInitialAllowanceBytes, kMaxAllowanceBytes),
        GetVolumeBudget(context.volume).ComputeShare(context.time, own_bytes),
        LoadUserBudget(context.volume, user_id).ComputeShare(context.time, own_bytes)});
+}
+
+bool IsAllowanceRetained(LiveVolume& volume, const Inode& file) {
+  return static_cast<bool>(volume.FindAllowance(file).value_or(Allowance()).silent_holder);
 }
 
 // Returns false, and changes nothing, if the allowance of `file` does not cover `byte_count`.
@@ -138,7 +151,8 @@ std::optional<uint32_t> FindChargedUser(LiveVolume& volume, const Operation& ope
 Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes) {
   LiveVolume& volume = context.volume;
   if (!HasQuotas(volume) && !file.has_allowance) return {};
-  if (context.is_buffered && file.attributes.write_lease_holder && context.feature_version >= kFeatureVersion3 &&
+  const bool has_allowance = file.attributes.write_lease_holder || IsAllowanceRetained(volume, file);
+  if (context.is_buffered && has_allowance && context.feature_version >= kFeatureVersion3 &&
       ConsumeAllowance(volume, file, mapped_bytes)) {
     return {};
   }
@@ -156,8 +170,36 @@ Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange&
 
 Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes) {
   if (!HasQuotas(context.volume) || context.feature_version < kFeatureVersion3) return {};
+  if (IsAllowanceRetained(context.volume, file)) return {};
   const uint64_t byte_count = file.write_lease.queued_mask != 0 ? kMaxAllowanceBytes : payload_bytes;
   return CheckReservations(context, byte_count, file.attributes.user_id, byte_count);
+}
+
+void RetainAllowance(LiveVolume& volume, Inode& file, SessionId holder) {
+  std::optional<Allowance> allowance = volume.FindAllowance(file);
+  Cached<Session>& session = LoadSession(volume, holder);
+  if (!allowance || !allowance->is_reserved || !session.exists()) return;
+  if (session->broken_lease_inodes.size() >= kMaxRetainedAllowanceCount) {
+    std::erase_if(session->broken_lease_inodes,
+                  [&](InodeId inode) { return !IsAllowanceRetained(volume, volume.map.Load<Inode>(inode).value); });
+    volume.map.cache().MarkDirty(session);
+    if (session->broken_lease_inodes.size() >= kMaxRetainedAllowanceCount) return;
+  }
+  session->broken_lease_inodes.insert(file.id());
+  volume.map.cache().MarkDirty(session);
+  allowance->is_reserved = false;
+  allowance->silent_holder = holder;
+  volume.SetAllowance(file, allowance);
+}
+
+void ReleaseRetainedAllowances(LiveVolume& volume, SessionId holder) {
+  for (const InodeId inode : LoadSession(volume, holder)->broken_lease_inodes) {
+    Inode& file = volume.map.Load<Inode>(inode).value;
+    std::optional<Allowance> allowance = volume.FindAllowance(file);
+    if (!allowance || allowance->silent_holder != holder) continue;
+    allowance->silent_holder = SessionId();
+    volume.SetAllowance(file, allowance);
+  }
 }
 
 Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length) {
@@ -172,8 +214,10 @@ Status CheckChargeTransfer(const OperationContext& context, const Operation& ope
   if (const auto* set = std::get_if<SetAttributes>(&operation); set != nullptr && set->user_id) {
     const Inode& file = volume.map.Load<Inode>(set->inode).value;
     if (file.attributes.user_id == *set->user_id) return {};
-    ROWAN_RETURN_IF_ERROR(CheckGrowth(context, /*volume_bytes=*/0, *set->user_id,
-                                      std::min(file.GetChargedBytes(), set->size.value_or(kMaxFileBytes))));
+    const uint64_t retained_bytes = set->size ? 0 : volume.FindAllowance(file).value_or(Allowance()).GetRetainedBytes();
+    ROWAN_RETURN_IF_ERROR(
+        CheckGrowth(context, /*volume_bytes=*/0, *set->user_id,
+                    std::min(file.GetChargedBytes(), set->size.value_or(kMaxFileBytes)) + retained_bytes));
     if (!IsBlockedByOwnAllowance(volume, *set)) return {};
     return MakeError(ErrorCode::kRecallNeeded, "user {} has no room for the buffered writes to inode {}", *set->user_id,
                      set->inode);

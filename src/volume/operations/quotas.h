@@ -4,8 +4,9 @@
 // never fails. Any other operation is kQuotaExceeded if the used bytes leave no room for it. If only reserved bytes
 // are in its way it is kRecallNeeded, and that quota grants no allowance until the operation has had time to retry.
 //
-// An allowance ends when its lease is broken, so the late writes need room as any others do. No write takes the used
-// bytes beyond a quota, except that those which were buffered when it was set count as earlier than the quota.
+// The allowance of a broken lease is retained until its holder's session ends, and an operation that needs those bytes
+// is kIoError. Afterwards, and before feature version 4, late writes need room as any others do. No write takes the
+// used bytes beyond a quota, except that those which were buffered when it was set count as earlier than the quota.
 #pragma once
 
 #include "volume/operations/operations.h"
@@ -31,6 +32,11 @@ void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file);
 bool HasRoomForWriteLease(const OperationContext& context, const Mutation& mutation, const MutationResult& result);
 // Sets `result.allowance`, if the mutation has begun a write lease or is a change of one.
 void GrantAllowance(const OperationContext& context, const Mutation& mutation, MutationResult& result);
+
+// Keeps the allowance of the lease on `file`, which is being broken, for the late writes of `holder`.
+void RetainAllowance(LiveVolume& volume, Inode& file, SessionId holder);
+// Call it when the session `holder` ends.
+void ReleaseRetainedAllowances(LiveVolume& volume, SessionId holder);
 
 // Returns a bounded number of the files whose allowances have made `operation` fail with kRecallNeeded at about `time`.
 std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time);

@@ -1,6 +1,8 @@
 #include "volume/operations/sessions.h"
 
 #include "rpc/schema/session_limits.h"
+#include "volume/operations/quotas.h"
+#include "volume/shard/object_lifecycle.h"
 
 namespace rowan::volume {
 namespace {
@@ -28,6 +30,16 @@ Status RefuseAbandonedSequences(LiveVolume& volume, Cached<Session>& session, co
   }
   volume.map.cache().MarkDirty(session);
   return {};
+}
+
+// Whether an exclusive session has fenced the expired sessions that `operation` continues.
+bool ContinuesFencedSession(const VolumeHeader& header, const OpenSession& operation) {
+  if (operation.first_opening_version) return operation.first_opening_version < header.first_writer_version;
+  // A host of an earlier release sends only ids, which increase within one shard.
+  const SessionId fence = header.first_writer_session;
+  return std::ranges::any_of(operation.continued_sessions, [&](SessionId id) {
+    return id < fence && id.value() >> kShardCounterBits == fence.value() >> kShardCounterBits;
+  });
 }
 
 }  // namespace
@@ -60,6 +72,7 @@ void EndSession(LiveVolume& volume, SessionId id) {
   Cached<Session>& session = LoadSession(volume, id);
   if (!session.exists()) return;
   for (const Version pin : session->pins) volume.map.history().RemoveSnapshotReference(pin);
+  ReleaseRetainedAllowances(volume, id);
   if (volume.header.exclusive_session == id) volume.header.exclusive_session = SessionId();
   --volume.header.session_count;
   volume.map.cache().Delete(session);
@@ -97,7 +110,11 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
   if (operation.is_exclusive && !operation.is_writer) {
     return MakeError(ErrorCode::kInvalidArgument, "is_exclusive requires is_writer");
   }
-  if (operation.is_writer && !operation.is_exclusive && header.exclusive_session &&
+  if (operation.is_exclusive && !header.is_block && context.feature_version >= kFeatureVersion4) {
+    return MakeError(ErrorCode::kInvalidArgument, "is_exclusive requires a block volume");
+  }
+  const bool is_writer = operation.is_writer && (operation.is_exclusive || !ContinuesFencedSession(header, operation));
+  if (is_writer && !operation.is_exclusive && header.exclusive_session &&
       header.exclusive_session != operation.predecessor) {
     return MakeError(ErrorCode::kBusy, "host {:?} is the exclusive writer of the volume",
                      LoadSession(volume, header.exclusive_session)->host_name);
@@ -110,11 +127,12 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
   if (operation.is_exclusive) {
     header.exclusive_session = context.session;
     header.first_writer_version = header.version;
+    if (context.feature_version >= kFeatureVersion4) header.first_writer_session = context.session;
   }
   ++header.session_count;
   Cached<Session>& session = LoadSession(volume, context.session);
   session.stamp = volume.GetVisibleVersion();
-  session.value = {operation.host_name, operation.is_writer};
+  session.value = {operation.host_name, is_writer};
   session->continued_sessions = operation.continued_sessions;
   volume.map.cache().Write(session);
   return MutationResult{.session = context.session};

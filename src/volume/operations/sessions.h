@@ -30,6 +30,7 @@ struct Session {
   static constexpr size_t kBaseFieldCount = 6;
   std::vector<SessionId> continued_sessions;  // As in OpenSession.
   Version last_break_version;                 // As in RecallNotice.
+  std::set<InodeId> broken_lease_inodes;      // Includes those whose allowances it retains. Feature version 4.
 };
 
 inline Cached<Session>& LoadSession(LiveVolume& volume, SessionId id) {

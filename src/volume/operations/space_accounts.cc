@@ -22,7 +22,8 @@ void LiveVolume::SetOwner(Inode& inode, uint32_t user_id) {
 }
 
 void LiveVolume::SaveUserAccount(Cached<UserAccount>& account) {
-  if (account->used_bytes == 0 && !account->quota_bytes && account->reservation.reserved_bytes == 0) {
+  if (account->used_bytes == 0 && !account->quota_bytes && account->reservation.reserved_bytes == 0 &&
+      account->reservation.retained_bytes == 0) {
     map.cache().Delete(account);
   } else if (account.exists()) {
     map.cache().MarkDirty(account);
@@ -42,13 +43,16 @@ void LiveVolume::SetAllowance(Inode& file, const std::optional<Allowance>& allow
   if (!std::exchange(file.has_allowance, allowance.has_value()) && !allowance) return;
   const uint32_t user_id = file.attributes.user_id;
   Cached<Allowance>& row = map.cache().Load<Allowance>(MakeKey(VolumeTable::kAllowances, user_id, file.id()));
-  const uint64_t previous_bytes = std::exchange(row.value, allowance.value_or(Allowance())).GetReservedBytes();
+  const Allowance previous = std::exchange(row.value, allowance.value_or(Allowance()));
   row.stamp = row->epoch;
   map.cache().Write(row);
-  const uint64_t difference = row->GetReservedBytes() - previous_bytes;
-  header.quotas.reservation.reserved_bytes += difference;
+  const uint64_t reserved_difference = row->GetReservedBytes() - previous.GetReservedBytes();
+  const uint64_t retained_difference = row->GetRetainedBytes() - previous.GetRetainedBytes();
   Cached<UserAccount>& account = LoadUserAccount(user_id);
-  account->reservation.reserved_bytes += difference;
+  for (QuotaReservation* reservation : {&header.quotas.reservation, &account->reservation}) {
+    reservation->reserved_bytes += reserved_difference;
+    reservation->retained_bytes += retained_difference;
+  }
   SaveUserAccount(account);
 }
 

@@ -197,6 +197,7 @@ void BreakWriteLease(LiveVolume& volume, const BreakWriteLeaseCommand& command, 
   if (file->write_lease.epoch != command.epoch || !file->attributes.write_lease_holder) return;
   ++volume.header.version;
   if (feature_version >= kFeatureVersion3) MarkLeaseBroken(file.value);
+  if (feature_version >= kFeatureVersion4) RetainAllowance(volume, file.value, file->attributes.write_lease_holder);
   Cached<Session>& holder = LoadSession(volume, std::exchange(file->attributes.write_lease_holder, SessionId()));
   volume.SaveInode(file);
   if (!holder.exists()) return;

@@ -269,6 +269,7 @@ struct ShardCommand {
   static constexpr size_t kBaseFieldCount = 2;
   // What the leader knew to be committed. It selects the meaning of an operation whose behaviour has changed.
   FeatureVersion feature_version = kFeatureVersion1;
+  Term leader_term;  // For VersionHistory. Feature version 4.
 };
 
 }  // namespace rowan

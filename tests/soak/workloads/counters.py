@@ -11,7 +11,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 from soak.content import INVALID_VALUE, decode_content, encode_content, get_header_value
 from soak.devices import LIBC, FileDevice
@@ -30,10 +29,6 @@ FIRST_USER_ID = 100_000
 # Of a directory with one subdirectory.
 INITIAL_LINK_COUNT = 3
 
-T = TypeVar("T")
-
-# The paths whose creation has failed with EIO, and may still apply.
-_unresolved_creations: set[Path] = set()
 # The value that `read_owner` last returned for each path.
 _last_owner_values: dict[Path, int] = {}
 
@@ -47,35 +42,14 @@ def decode_file(data: bytes) -> int:
 
 
 def get_temporary_path(path: Path) -> Path:
-    return path.with_name(f"{path.name}.new")
-
-
-def recreate_name(path: Path, create: Callable[[Path], T]) -> T:
-    """Removes `path` if it exists, and calls `create`, which is exclusive. No other thread may use that name.
-
-    A creation that has failed with EIO may apply until its mount's next commit, and an `unlink` that finds no name
-    commits nothing. Only then is EEXIST correct, and only once.
-    """
-    with contextlib.suppress(FileNotFoundError):
-        path.unlink()
-        _unresolved_creations.discard(path)
-    try:
-        if path in _unresolved_creations:
-            _unresolved_creations.remove(path)
-            with contextlib.suppress(FileExistsError):
-                return create(path)
-            path.unlink()
-        return create(path)
-    except OSError as error:
-        if error.errno == errno.EIO:
-            _unresolved_creations.add(path)
-        raise
+    temporary_path = path.with_name(f"{path.name}.new")
+    temporary_path.unlink(missing_ok=True)
+    return temporary_path
 
 
 def replace_content(path: Path, data: bytes, write_size: int) -> None:
     temporary_path = get_temporary_path(path)
-    file = recreate_name(temporary_path, lambda new_path: FileDevice(new_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL))
-    with contextlib.closing(file):
+    with contextlib.closing(FileDevice(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)) as file:
         for offset in range(0, len(data), write_size):
             file.write(offset, data[offset:offset + write_size])
     temporary_path.rename(path)
@@ -87,7 +61,7 @@ def replace_file(path: Path, value: int) -> None:
 
 def replace_symlink(path: Path, value: int) -> None:
     temporary_path = get_temporary_path(path)
-    recreate_name(temporary_path, partial(os.symlink, str(value)))
+    temporary_path.symlink_to(str(value))
     temporary_path.rename(path)
 
 

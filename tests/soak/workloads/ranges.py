@@ -29,7 +29,7 @@ MAX_LENGTHS = (100, 4096, 70_000, 1 << 20, MAX_CONTENT_SIZE)
 MAX_LENGTH_WEIGHTS = (30, 35, 27, 7, 1)
 # Longer than the 15 s after which the space of overwritten data returns.
 MAX_SNAPSHOT_AGE = 30
-# Deleted snapshots keep their space until `gc`. Each takes up to a tenth of the stores.
+# Deleted snapshots keep their space for a day. Each takes up to a tenth of the stores.
 MAX_DELETED_SNAPSHOT_COUNT = 5
 
 
@@ -113,9 +113,9 @@ def run_exporter(target: Target, worker: Worker) -> None:
             call.value = export_file(worker.machine, f"{FILE_VOLUME}:{target.key}")
 
 
-def delete_snapshot(worker: Worker, name: str, *options: str) -> None:
+def delete_snapshot(worker: Worker, name: str, *options: str, command: str = "delete") -> None:
     with worker.record(ADMINISTRATOR, name, "delete-snapshot"):
-        worker.machine.run("snapshot", "delete", FILE_VOLUME, name, *options)
+        worker.machine.run("snapshot", command, FILE_VOLUME, name, *options)
 
 
 def run_snapshots(target: Target, worker: Worker) -> None:
@@ -136,7 +136,7 @@ def run_snapshots(target: Target, worker: Worker) -> None:
             delete_snapshot(worker, name)
             deleted_names.append(name)
         if len(deleted_names) > MAX_DELETED_SNAPSHOT_COUNT:
-            delete_snapshot(worker, deleted_names.pop(0), "--purge")
+            delete_snapshot(worker, deleted_names.pop(0), command="purge")
 
 
 def apply_change(content: bytearray, write: Call) -> None:
