@@ -25,6 +25,13 @@ bool ShouldRetry(const Status& error, const PendingPublish& publish, Duration el
          elapsed < std::max(publish.unfinished_file_timeout, kShardOutageTimeout);
 }
 
+// A pause lets new files begin. So a drain lasts until just before `deadline` if the next one would not fit.
+TimePoint GetPauseTime(TimePoint now, Duration drain_duration, TimePoint deadline) {
+  const TimePoint pause_time = now + drain_duration;
+  const bool is_last = pause_time + kDrainPause + 2 * drain_duration > deadline;
+  return is_last && drain_duration > kFirstDrainDuration ? std::max(pause_time, deadline - kDrainPause) : pause_time;
+}
+
 }  // namespace
 
 void PublishController::Reset() {
@@ -91,7 +98,7 @@ Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPubl
     co_await cut.EndDrains();
     co_await runtime.Sleep(kDrainPause);
     drain_duration *= 2;
-    pause_time = runtime.Now() + drain_duration;
+    pause_time = GetPauseTime(runtime.Now(), drain_duration, start_time + publish.unfinished_file_timeout);
   }
   co_return MakeError(ErrorCode::kInterrupted);
 }

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -52,6 +53,10 @@ def pause_followers(cluster):
     for name in names:
         cluster.pause_node(name)
     try:
+        for name in names:
+            tasks = Path(f"/proc/{cluster.get_pid(name)}/task")
+            wait_until(lambda: all("State:\tT" in path.read_text() for path in tasks.glob("*/status")),
+                       f"{name} has stopped")
         yield
     finally:
         for name in names:

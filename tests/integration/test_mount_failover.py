@@ -134,14 +134,17 @@ def test_close_during_an_outage_still_unlocks_and_finishes_the_file(cluster, fus
     wait_until(lambda: is_publishable(cluster), "the file is finished")
 
 
-def test_killed_creators_leave_no_unfinished_file(cluster, fuse):
+def test_killed_creators_leave_no_open_mark_and_no_unmarked_file(cluster, fuse):
     cluster.run("volume", "create", "shots")
     directory = cluster.mount("shots").path
     script = """import itertools, os, sys
 print(flush=True)
 for index in itertools.count():
-    os.close(os.open(f"{sys.argv[1]}-{index}", os.O_WRONLY | os.O_CREAT))"""
+    descriptor = os.open(f"{sys.argv[1]}-{index}", os.O_WRONLY | os.O_CREAT)
+    print(index, flush=True)
+    os.close(descriptor)"""
     followers = [name for name in cluster.list_nodes("meta") if name != cluster.get_leader("shots")]
+    opened_names, closed_names = set(), set()
     for round_index in range(3):
         creator = start_python(script, directory / str(round_index))
         wait_until((directory / f"{round_index}-3").exists, "files are being created")
@@ -149,7 +152,19 @@ for index in itertools.count():
             cluster.pause_node(name)
         time.sleep(0.1)
         creator.kill()
-        creator.wait()
+        names = [f"{round_index}-{index}" for index in creator.communicate()[0].split()]
+        opened_names.update(names)
+        closed_names.update(names[:-1])
         for name in followers:
             cluster.resume_node(name)
+
+    def get_causes():
+        return {entry["path"][1:]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", "shots")}
+
+    os.utime(directory)  # A later mutation settles the abandoned ones.
+    wait_until(lambda: "open" not in get_causes().values(), "no file is open")
+    existing_names = set(os.listdir(directory))
+    assert existing_names - opened_names <= set(get_causes()) <= existing_names - closed_names
+    for name in get_causes():
+        (directory / name).write_text("from the repeated job")
     wait_until(lambda: is_publishable(cluster), "every file is finished")

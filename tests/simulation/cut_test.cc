@@ -167,6 +167,54 @@ TEST_F(CutTest, PublishDoesNotCutBetweenAnUnlinkAndItsCreate) {
   EXPECT_FALSE(writer.is_set());
 }
 
+TEST_F(CutTest, PublishDoesNotCutBetweenTwoRenames) {
+  SimulatedClient& client = MountVolume();
+  ASSERT_THAT(Run(FinishFile(client, *Run(BeginFile(client, "scene")))), IsOk());
+  const auto save_repeatedly = [&]() -> Task<Status> {
+    while (true) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const InodeId file, co_await BeginFile(client, "new"));
+      ROWAN_CO_RETURN_IF_ERROR(co_await FinishFile(client, file));
+      ROWAN_CO_RETURN_IF_ERROR(co_await client.volume().Mutate(RenameEntry{kRootInode, "scene", kRootInode, "old"}));
+      co_await client.runtime().Sleep(50ms);
+      ROWAN_CO_RETURN_IF_ERROR(co_await client.volume().Mutate(RenameEntry{kRootInode, "new", kRootInode, "scene"}));
+      if (is_stopping_) co_return Status();
+    }
+  };
+  const Future<Status> writer = Start(save_repeatedly());
+  for (int index = 0; index < 10; ++index) {
+    cluster_->RunFor(500ms + index * 7ms);
+    ASSERT_THAT(Run(StartPublish().Get()), IsOk());
+    EXPECT_THAT(ListSizes(client, ListSnapshots(client).back().version), testing::Contains(testing::Pair("scene", 2)));
+  }
+  is_stopping_ = true;
+  EXPECT_THAT(Run(writer.Get()), IsOk());
+}
+
+TEST_F(CutTest, PublishDoesNotCutBetweenTheUnlinkOfAnOpenFileAndItsCreate) {
+  SimulatedClient& client = MountVolume();
+  ASSERT_THAT(Run(BeginFile(client, "texture")), IsOk());
+  const auto publish = StartPublish();
+  cluster_->RunFor(500ms);
+  ASSERT_THAT(Run(client.volume().Mutate(RemoveEntry{kRootInode, "texture"})), IsOk());
+  cluster_->RunFor(250ms);
+  ASSERT_THAT(Run(FinishFile(client, *Run(BeginFile(client, "texture")))), IsOk());
+  ASSERT_THAT(Run(publish.Get()), IsOk());
+  EXPECT_THAT(ListSizes(client, ListSnapshots(client).back().version),
+              testing::ElementsAre(testing::Pair("texture", 2)));
+}
+
+TEST_F(CutTest, PublishDrainsOverlappingWritersOfTwentySeconds) {
+  std::vector<Future<Status>> writers;
+  for (const char* prefix : {"beauty", "depth"}) {
+    writers.push_back(Start(WriteFiles(MountVolume(), prefix, 20s)));
+    cluster_->RunFor(10s);
+  }
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_THAT(Run(StartPublish().Get()), IsOk());
+    cluster_->RunFor(index * 2700ms);
+  }
+}
+
 TEST_F(CutTest, DrainPausesForAProgramThatNeedsASecondFile) {
   SimulatedClient& client = MountVolume({.io_timeout = 500ms});
   const InodeId first_file = *Run(BeginFile(client, "first"));

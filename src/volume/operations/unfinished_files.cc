@@ -123,6 +123,9 @@ void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
   const Result<Cached<Inode>*> file = context.volume.LoadInode(inode);
   if (!file.ok() || (*file)->value.attributes.size != 0) return;
   if (RemoveMarks(context.volume, (*file)->value, [&](SessionId writer) { return writer == context.session; })) {
+    if (context.feature_version >= kFeatureVersion4) {
+      AddReportedMark(context, (*file)->value, UnfinishedCause::kWriteFailed);
+    }
     context.volume.SaveInode(**file);
   }
 }

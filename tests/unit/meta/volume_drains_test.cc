@@ -55,6 +55,39 @@ TEST_F(VolumeDrainsTest, DefersTheRemovalOfAnOpenFileOnlyBriefly) {
   EXPECT_FALSE(IsDeferred(removal));
 }
 
+TEST_F(VolumeDrainsTest, AdmitsOnlyTheRenameOntoANameThatWasJustRemoved) {
+  EXPECT_FALSE(IsDeferred(RenameEntry{kRootInode, "scene", kRootInode, "scene.old"}));
+  ASSERT_TRUE(Drain(2s).ok());
+  EXPECT_TRUE(IsDeferred(RenameEntry{kRootInode, "other.new", kRootInode, "other"}));
+  EXPECT_FALSE(IsDeferred(RenameEntry{kRootInode, "scene.new", kRootInode, "scene"}));
+}
+
+TEST_F(VolumeDrainsTest, CycleOfRenamesDoesNotPreventTheHold) {
+  RenameEntry rename{kRootInode, "first", kRootInode, "second"};
+  ASSERT_FALSE(IsDeferred(rename));
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(Drain(2s).ok());
+    std::swap(rename.source_name, rename.target_name);
+    if (IsDeferred(rename)) std::swap(rename.source_name, rename.target_name);
+    simulator_.RunFor(100ms);
+  }
+  EXPECT_EQ(*Drain(2s), 0s);
+}
+
+TEST_F(VolumeDrainsTest, LetsAProgramReplaceItsOpenFileOnce) {
+  ASSERT_TRUE(Commit(MakeMutation(MakeCreation("open"))).ok());
+  for (const bool is_first : {true, false}) {
+    ASSERT_TRUE(Drain(2s).ok());
+    const Mutation removal = MakeMutation(RemoveEntry{kRootInode, "open"});
+    ASSERT_TRUE(IsDeferred(removal));
+    simulator_.RunFor(1s);
+    ASSERT_FALSE(IsDeferred(removal));
+    EXPECT_EQ(drains_.AdmitHold(kVolume).ok(), !is_first);
+    EXPECT_EQ(IsDeferred(MakeCreation("open")), !is_first);
+    EXPECT_TRUE(IsDeferred(MakeCreation("other")));
+  }
+}
+
 TEST_F(VolumeDrainsTest, EndlessRenewalsPauseBeforeAClientTimesOut) {
   size_t deferral_count = 0;
   for (; deferral_count < 120 && Drain(2s).ok() && IsDeferred(MakeCreation("new")); ++deferral_count) {
