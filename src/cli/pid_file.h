@@ -15,8 +15,9 @@ namespace rowan {
 
 class PidFile {
  public:
-  // kBusy if another process owns the file. An empty `path` gives a null pointer.
-  static Result<std::unique_ptr<PidFile>> Create(const std::string& path);
+  // kBusy if another process owns the file. An empty `path` gives a null pointer. With `tolerates_full_disk`, a full
+  // disk leaves the file empty but locked, or gives a null pointer if it has no inode for it.
+  static Result<std::unique_ptr<PidFile>> Create(const std::string& path, bool tolerates_full_disk = false);
   // The caller must not be the owner: closing any descriptor of the file releases a process's lock.
   static std::optional<pid_t> FindOwner(const std::string& path);
 

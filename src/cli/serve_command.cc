@@ -80,7 +80,9 @@ Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& argument
   SetLogLevel(config.log_level);
   if (config.has_json_logs) UseJsonLogs(config.node.self.name);
   std::signal(SIGPIPE, SIG_IGN);
-  ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(config.pid_file); }));
+  ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] {
+                           return PidFile::Create(config.pid_file, /*tolerates_full_disk=*/true);
+                         }));
   WaitUntilResolvable(config.node.listen_address.empty() ? config.node.self.address : config.node.listen_address);
   if (!config.http_address.empty()) WaitUntilResolvable(config.http_address);
   const PosixRuntimeOptions runtime_options{.data_directory = config.data_directory, .tls = config.tls};

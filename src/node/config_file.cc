@@ -94,12 +94,44 @@ struct ConfigTable::Document {
   Status first_missing_key;
 };
 
+namespace {
+
+// toml++ limits the nesting of values, but not the parts of a key, and destroys the nested tables recursively.
+Status CheckKeyDepth(std::string_view text, const std::string& path) {
+  constexpr size_t kMaxKeyPartCount = 16;
+  size_t line_number = 1;
+  size_t dot_count = 0;
+  char terminator = 0;  // Of the string or comment at `index`.
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+      terminator = 0;
+    } else if (terminator != 0) {
+      if (character == terminator) terminator = 0;
+      if (character == '\\' && terminator == '"' && !text.substr(index + 1).starts_with('\n')) ++index;
+    } else if (character == '"' || character == '\'' || character == '#') {
+      terminator = character == '#' ? '\n' : character;
+    } else if (character == '=' || character == ',') {
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count >= kMaxKeyPartCount) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} line {}: a key has more than {} parts", path, line_number,
+                       kMaxKeyPartCount);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
 Result<ConfigTable> ConfigTable::Load(const std::string& path) {
   ROWAN_ASSIGN_OR_RETURN(const std::string text, ReadLocalFile(path, kMaxConfigBytes));
   return Parse(text, path);
 }
 
 Result<ConfigTable> ConfigTable::Parse(std::string_view text, const std::string& path) {
+  ROWAN_RETURN_IF_ERROR(CheckKeyDepth(text, path));
   auto document = std::make_shared<Document>();
   document->path = path;
   try {

@@ -68,6 +68,7 @@ T ObjectIndex::DecodeEntry(std::string_view value) {
 
 Task<Status> ObjectIndex::Open() {
   ++open_count_;
+  corruption_ = {};
   store_.reset();
   if (!backing_store_) {
     ROWAN_CO_ASSIGN_OR_RETURN(backing_store_, co_await runtime_.disk().OpenKeyValueStore(path_, {kBlockCacheBytes}));
@@ -132,6 +133,7 @@ Task<Status> ObjectIndex::Checkpoint() {
   if (result.ok()) result = co_await backing_store_->Sync();
   if (result.ok()) co_return result;
   is_dirty_ = true;
+  if (result.code == ErrorCode::kCorrupt) corruption_ = result;
   if (result.code != ErrorCode::kNoSpace) {
     // RocksDB refuses all writes after a failed flush, until it is opened again.
     store_.reset();
@@ -141,6 +143,7 @@ Task<Status> ObjectIndex::Checkpoint() {
 }
 
 Status ObjectIndex::status() const {
+  ROWAN_RETURN_IF_ERROR(corruption_);
   return store_ ? store_->status() : MakeError(ErrorCode::kUnavailable, "object index {:?} is closed", path_);
 }
 

@@ -143,6 +143,8 @@ class ObjectIndex {
   std::string path_;
   std::unique_ptr<KeyValueStore> backing_store_;
   std::unique_ptr<WriteBehindStore> store_;
+  // Not ok while the index is closed because a checkpoint has found damage.
+  Status corruption_;
   LruCache<ObjectId, ObjectLocation> location_cache_;
   LruCache<std::array<uint64_t, 3>, CachedBucket> bucket_cache_{kMaxCachedBucketCount};  // By the fields of BucketId.
 

@@ -84,7 +84,10 @@ struct ObjectLog::State {
   Task<Status> ReplaySegment(SegmentNumber number, uint64_t offset) {
     ROWAN_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await segments.Open(number));
     // After the death of a process, its last batch may be only in the page cache.
-    ROWAN_CO_RETURN_IF_ERROR(co_await file->Sync());
+    if (const Status status = co_await file->Sync(); !status.ok()) {
+      segments.Close(number);
+      co_return status;
+    }
     SegmentScanner scanner(file, number, segments.segments().at(number).salt, offset);
     while (true) {
       ROWAN_CO_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, co_await scanner.FindNextRecord());
@@ -309,7 +312,11 @@ Task<Result<std::unique_ptr<ObjectLog>>> ObjectLog::Open(Runtime& runtime, std::
   ROWAN_CO_RETURN_IF_ERROR(co_await state->segments.Load());
   ROWAN_CO_RETURN_IF_ERROR(co_await state->Recover());
   // Saves a new index_id. A full disk must not prevent the start.
-  const Status saved = co_await state->Checkpoint();
+  Status saved = co_await state->Checkpoint();
+  if (saved.code == ErrorCode::kCorrupt) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await state->Recover());
+    saved = co_await state->Checkpoint();
+  }
   if (!saved.ok() && saved.code != ErrorCode::kNoSpace) co_return saved;
   co_await state->RefreshBudget();
   state->tasks.Spawn(state->RunMaintenance());

@@ -33,6 +33,8 @@ class SegmentSet {
   Task<Result<std::shared_ptr<File>>> Open(SegmentNumber number);
   // Recycles a spare if there is one, preferably one that was written alike. Calls must not overlap.
   Task<Result<SegmentNumber>> Create(CachePolicy policy, bool has_large_writes);
+  // Makes the next Open use a new descriptor. After a failed sync, every sync of the old one fails.
+  void Close(SegmentNumber number) { open_files_.Erase(number); }
   Task<Status> Remove(SegmentNumber number);
 
   void SetSize(SegmentNumber number, uint64_t size);

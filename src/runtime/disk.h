@@ -24,7 +24,8 @@ class File {
  public:
   virtual ~File() = default;
 
-  // Returns fewer than `length` bytes only at the end of the file.
+  // Returns fewer than `length` bytes only at the end of the file. A page that a working disk cannot read has zeros,
+  // so that the caller's checksums treat it as any other damage.
   virtual Task<Result<Buffer>> Read(uint64_t offset, size_t length) = 0;
   // With kSynced, this write and all completed ones are durable on success. Returns kNoSpace on a full disk.
   virtual Task<Status> Write(uint64_t offset, BufferList data, Durability durability) = 0;
@@ -58,7 +59,10 @@ class Disk {
   virtual Task<Status> Remove(std::string path) = 0;
   // Sorted entry names; empty for a missing directory.
   virtual Task<Result<std::vector<std::string>>> ListDirectory(std::string path) = 0;
+  // A file system that has nearly no free inodes has no available bytes.
   virtual Task<Result<DiskSpace>> GetSpace() = 0;
+  // Creates the directory `path` with `count` empty files, if the disk's inodes are limited. They need not be durable.
+  virtual Task<Status> ReserveInodes(std::string /*path*/, size_t /*count*/) { co_return {}; }
   // Creates the store if it is missing. Returns kCorrupt if it is damaged.
   virtual Task<Result<std::unique_ptr<KeyValueStore>>> OpenKeyValueStore(std::string path,
                                                                          KeyValueStoreOptions options) = 0;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kRefreshInterval = 2s;
 constexpr uint64_t kWriteBytes = 1 * kMiB;
+// Opening a key-value store creates several files.
+constexpr size_t kReservedInodeCount = 64;
+constexpr char kInodeDirectorySuffix[] = "-inodes";
 
 }  // namespace
 
@@ -40,15 +43,16 @@ Task<Status> SpaceReserve::Allocate() {
   for (uint64_t offset = file->GetSize(); offset < reserve_bytes_; offset += filler.size()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(offset, filler, Durability::kBuffered));
   }
-  co_return co_await file->Sync();
+  ROWAN_CO_RETURN_IF_ERROR(co_await file->Sync());
+  co_return co_await runtime_.disk().ReserveInodes(path_ + kInodeDirectorySuffix, kReservedInodeCount);
 }
 
 Task<> SpaceReserve::Release() {
   ++release_count_;
   if (!std::exchange(is_space_low_, true) || is_allocated_) LogWarning("the disk is full; deleting {}", path_);
   is_allocated_ = false;
-  if (const Status status = co_await runtime_.disk().Remove(path_); !status.ok()) {
-    LogWarning("{}: {}", path_, status);
+  for (const std::string& path : {path_, path_ + kInodeDirectorySuffix}) {
+    if (const Status status = co_await runtime_.disk().Remove(path); !status.ok()) LogWarning("{}: {}", path, status);
   }
 }
 

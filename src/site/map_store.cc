@@ -186,20 +186,25 @@ void MapStore::SetBacklog(VolumeId volume, bool has_backlog) {
 
 void MapStore::AddAbsentObject(const ObjectId& object, bool is_superseded) {
   store_.Put(MakeObjectKey(MakeAbsentPrefix(object.volume, is_superseded), object), "");
+  has_absent_objects_[{object.volume, is_superseded}] = true;
 }
 
 void MapStore::RemoveAbsentObject(const ObjectId& object) {
   for (const bool is_superseded : {false, true}) {
     const std::string key = MakeObjectKey(MakeAbsentPrefix(object.volume, is_superseded), object);
     // Needless tombstones would slow down the scans of HasAbsentObjects.
-    if (store_.Get(key)) store_.Delete(key);
+    if (!store_.Get(key)) continue;
+    store_.Delete(key);
+    has_absent_objects_.erase({object.volume, is_superseded});
   }
 }
 
 bool MapStore::HasAbsentObjects(const View& view) {
   const auto has_objects = [&](bool is_superseded) {
+    const auto [entry, is_new] = has_absent_objects_.try_emplace({view.volume, is_superseded}, false);
+    bool& is_found = entry->second;
+    if (!is_new) return is_found;
     const std::string prefix = MakeAbsentPrefix(view.volume, is_superseded);
-    bool is_found = false;
     store_.Scan(prefix, prefix + '~', [&](std::string_view, std::string_view) {
       is_found = true;
       return false;

@@ -121,6 +121,8 @@ class MapStore {
   Header header_;
   std::map<ReleaseKey, Release> staged_releases_;
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
+  // By volume and `is_superseded`: whether any object is absent. Each report asks for each volume of each release.
+  absl::flat_hash_map<std::pair<VolumeId, bool>, bool> has_absent_objects_;
   std::function<void()> view_change_handler_;
   // Serializes checkpoints, and keeps a cancelled caller from interrupting one.
   Batcher<Durability, Status> writes_;

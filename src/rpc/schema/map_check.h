@@ -22,7 +22,7 @@ struct MapSummary {
 // Starts the check `check_id` of the leader's records of `volume` unless it has begun, and waits for a bounded time.
 // The response is empty until the check has ended.
 struct CheckVolumeMapRequest {
-  static constexpr Method kMethod{760, "CheckVolumeMap", Role::kServer};
+  static constexpr Method kMethod{780, "CheckVolumeMap", Role::kServer};
   using Response = std::optional<MapSummary>;
 
   GroupId group;
@@ -35,7 +35,7 @@ struct CheckVolumeMapRequest {
 // To any member: the summary of all its records at the log entry of `comparison_id`, or nothing while it is being
 // computed. kNotFound if the member has not applied that entry.
 struct GetReplicaSummaryRequest {
-  static constexpr Method kMethod{761, "GetReplicaSummary", Role::kServer};
+  static constexpr Method kMethod{781, "GetReplicaSummary", Role::kServer};
   using Response = std::optional<MapSummary>;
 
   GroupId group;
@@ -44,7 +44,7 @@ struct GetReplicaSummaryRequest {
 
 // Makes a member replace its store with a Raft snapshot, if that store has taken part in `comparison_id`.
 struct DiscardReplicaRequest {
-  static constexpr Method kMethod{762, "DiscardReplica", Role::kServer};
+  static constexpr Method kMethod{782, "DiscardReplica", Role::kServer};
   using Response = Empty;
 
   GroupId group;
@@ -53,7 +53,7 @@ struct DiscardReplicaRequest {
 
 // As `difference`, but kUnavailable until all replicas of the shard have been found equal.
 struct ReadComparedDifferenceRequest {
-  static constexpr Method kMethod{763, "ReadComparedDifference", Role::kServer};
+  static constexpr Method kMethod{783, "ReadComparedDifference", Role::kServer};
   using Response = DifferencePage;
 
   ReadDifferenceRequest difference;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -82,10 +83,23 @@ Result<std::vector<std::string>> ListEntries(const Path& path) {
 }
 
 Result<DiskSpace> MeasureSpace(const Path& path) {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(path, error);
-  if (error) return DescribeError(error.value(), "get the free space of", path);
-  return DiskSpace{.total_bytes = space.capacity, .available_bytes = space.available};
+  // More than a node frees by deleting its reserve, which it would otherwise take again at once.
+  constexpr uint64_t kMinFreeInodeCount = 192;
+  struct statvfs space{};
+  if (statvfs(path.c_str(), &space) != 0) return DescribeError(errno, "get the free space of", path);
+  const bool lacks_inodes = space.f_files > 0 && space.f_favail < kMinFreeInodeCount;
+  return DiskSpace{.total_bytes = space.f_blocks * space.f_frsize,
+                   .available_bytes = lacks_inodes ? 0 : space.f_bavail * space.f_frsize};
+}
+
+Status CreateEmptyFiles(const Path& directory, size_t count) {
+  ROWAN_RETURN_IF_ERROR(CreateDirectories(directory));
+  for (size_t index = 0; index < count; ++index) {
+    const Path path = directory / std::to_string(index);
+    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    if (!file.is_valid()) return DescribeError(errno, "create", path);
+  }
+  return {};
 }
 
 // A direct write of a killed process may still be in flight, and could overwrite what its successor has made durable.
@@ -140,6 +154,10 @@ class PosixDisk final : public Disk {
   }
 
   Task<Result<DiskSpace>> GetSpace() override { return workers_.readers.Run(std::bind_front(MeasureSpace, root_)); }
+
+  Task<Status> ReserveInodes(std::string path, size_t count) override {
+    return workers_.writers.Run(std::bind_front(CreateEmptyFiles, ResolvePath(path), count));
+  }
 
   Task<Result<std::unique_ptr<KeyValueStore>>> OpenKeyValueStore(std::string path,
                                                                  KeyValueStoreOptions options) override {

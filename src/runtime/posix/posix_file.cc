@@ -9,7 +9,9 @@
 #include <atomic>
 #include <cerrno>
 
+#include "base/log.h"
 #include "runtime/posix/io_vectors.h"
+#include "runtime/posix/unreadable_pages.h"
 
 namespace rowan {
 namespace {
@@ -56,14 +58,25 @@ class OpenFile {
   }
 
   // The first `filled_size` bytes of `buffer` have been read already.
-  Result<Buffer> Read(uint64_t offset, Buffer buffer, size_t filled_size) const {
-    while (filled_size < buffer.size()) {
-      const std::span<char> rest = buffer.mutable_span().subspan(filled_size);
+  Result<Buffer> Read(uint64_t offset, Buffer buffer, size_t filled_size) {
+    // After an error it reads page by page, because a longer read may fail for any of its pages.
+    for (bool has_failed = false; filled_size < buffer.size();) {
+      const uint64_t position = offset + filled_size;
+      std::span<char> rest = buffer.mutable_span().subspan(filled_size);
+      if (has_failed) rest = rest.first(std::min(rest.size(), kPageBytes - position % kPageBytes));
       const ssize_t count =
-          pread(descriptor_.get(), rest.data(), rest.size(), static_cast<off_t>(offset + filled_size));
+          TEMP_FAILURE_RETRY(pread(descriptor_.get(), rest.data(), rest.size(), static_cast<off_t>(position)));
       if (count == 0) break;
-      if (count < 0 && errno != EINTR) return DescribeError(errno, "read");
-      if (count > 0) filled_size += count;
+      if (count > 0) {
+        filled_size += count;
+      } else if (errno != EIO) {
+        return DescribeError(errno, "read");
+      } else if (std::exchange(has_failed, true)) {
+        if (!IsPageUnreadable(descriptor_.get(), position, path_)) return DescribeError(EIO, "read");
+        LogWarning("the page at offset {} of {:?} is unreadable, and counts as corrupt", position, path_);
+        std::ranges::fill(rest, 0);
+        filled_size += std::min(rest.size(), std::max(ReadSize(), position + 1) - position);
+      }
     }
     return buffer.Slice(0, filled_size);
   }

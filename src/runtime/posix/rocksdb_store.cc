@@ -11,10 +11,12 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <cstring>
 
 #include "base/log.h"
 #include "runtime/posix/empty_ranges.h"
 #include "runtime/posix/rocksdb_table.h"
+#include "runtime/posix/unreadable_pages.h"
 #include "runtime/posix/worker_pool.h"
 
 namespace rowan {
@@ -27,11 +29,24 @@ constexpr size_t kScanReadAheadBytes = 32 * kKiB;
 // ScanCached leaves a longer run of tombstones to LoadIntoCache (journal/group-loops.md).
 constexpr uint64_t kMaxSkippedKeyCount = 16384;
 
+// RocksDB keeps neither the file nor the error number, except in the message: "While pread ...: PATH: DESCRIPTION".
+bool HasErrorNumber(const rocksdb::Status& status, int error_number) {
+  return status.IsIOError() && status.ToString().find(std::strerror(error_number)) != std::string::npos;
+}
+
+bool IsFileUnreadable(const rocksdb::Status& status, std::string_view directory) {
+  const std::string message = status.ToString();
+  const size_t begin = message.find(directory);
+  if (!HasErrorNumber(status, EIO) || begin == std::string::npos) return false;
+  return HasUnreadablePage(message.substr(begin, message.find(':', begin + directory.size()) - begin));
+}
+
 Status ConvertStatus(const rocksdb::Status& status, std::string_view directory) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIoError;
-  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kCorrupt;
   if (status.IsIncomplete()) return MakeError(ErrorCode::kWouldBlock);
+  if (status.IsCorruption() || status.IsPathNotFound() || IsFileUnreadable(status, directory))
+    code = ErrorCode::kCorrupt;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
   return MakeError(code, "key-value store {:?}: {}", directory, status.ToString());
 }

@@ -44,11 +44,14 @@ class WorkerPool {
 
   using ThreadList = std::list<std::thread>;
 
+  // Requires `mutex_`. If the system refuses the first thread, it tries again later.
+  void StartThread();
   void RunJobs(ThreadList::iterator self);
 
   EventLoop& loop_;
   const char* thread_name_;
   size_t max_thread_count_;
+  std::optional<Runtime::TimerId> retry_timer_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable job_added_;

@@ -80,6 +80,20 @@ TEST_F(ConfigTest, CachesShrinkWithTheNodesShareOfTheMachine) {
   EXPECT_EQ(get_cache_bytes("cache_size=40M"), 40 * kMiB);
 }
 
+TEST_F(ConfigTest, DeeplyDottedKeyIsRefused) {
+  for (const char* part : {"a.", "\"a,\" . ", "'='."}) {
+    std::string key;
+    for (int index = 0; index < 200'000; ++index) key += part;
+    for (const std::string& line : {key + "a = 1", "[" + key + "a]"}) {
+      EXPECT_THAT(LoadServerConfig(WriteFile("\n" + line)).status().message,
+                  HasSubstr("line 2: a key has more than 16 parts"));
+    }
+  }
+  const std::string dots(100, '.');
+  const std::string text = FormatServerConfig(CreateServerConfig(), {});
+  EXPECT_TRUE(LoadServerConfig(WriteFile(fmt::format("# {0}\npid_file = \"{0}\"\n{1}", dots, text))).ok());
+}
+
 TEST_F(ConfigTest, WrongSettingsAreRefused) {
   for (const char* assignment :
        {"store.capacity", "store.capacity=much", "colour=red", "=1", "meta.election_timeout=0"}) {
