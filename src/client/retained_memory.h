@@ -42,6 +42,7 @@ enum class RecordKind : uint32_t {
   kPageLimit,
   kMountedVolume,
   kPendingTruncation,
+  kKernelSize,
 };
 
 class RetainedRecord;

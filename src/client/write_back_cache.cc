@@ -107,10 +107,12 @@ bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, si
   }
   const uint64_t size = file.lease->buffer.attributes().size;
   const uint64_t offset = write.is_append ? size : write.offset;
-  // The only condition that can be checked here is that the range is a hole, which holds past the end of the file.
+  // The only condition on extents that can be checked here is that the range is a hole, which holds past the end of the
+  // file.
   const bool is_condition_met = !write.expected_extents_checksum ||
                                 (offset >= size && write.expected_extents_checksum == ComputeExtentsChecksum({}));
-  return is_condition_met && offset <= kMaxFileBytes - length && file.lease->buffer.allowance().CoversWrite(length);
+  return is_condition_met && write.expected_size.value_or(size) == size && offset <= kMaxFileBytes - length &&
+         file.lease->buffer.allowance().CoversWrite(length);
 }
 
 bool WriteBackCache::CanBufferAttributes(const File& file, const SetAttributes& change) const {

@@ -19,7 +19,8 @@ std::string AnswerCache::MakeKey(VolumeId volume, const Query& query) {
 }
 
 void AnswerCache::Insert(VolumeId volume, const Query& query, Entry entry) {
-  if (auto* attributes = entry.answer.ok() ? std::get_if<Attributes>(&*entry.answer) : nullptr) {
+  auto* const attributes = entry.answer.ok() ? std::get_if<Attributes>(&*entry.answer) : nullptr;
+  if (attributes != nullptr && !std::holds_alternative<WatchInodeQuery>(query)) {
     const bool is_partial = entry.ticket.keys.subject != GetContentKey(volume, attributes->inode);
     if (is_partial && !S_ISDIR(attributes->mode)) attributes->content_version = {};  // See IsPartial.
     if (std::holds_alternative<LookupQuery>(query)) {

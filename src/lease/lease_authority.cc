@@ -73,10 +73,12 @@ bool LeaseAuthority::IsQuiet(LeaseKey key) {
 }
 
 Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
-  while (true) {
+  for (bool is_first_round = true;; is_first_round = false) {
     const std::vector<LeaseKey> keys = list_keys();
     MarkChanged(keys);
     for (const LeaseKey key : keys) {
+      // Only watches are granted meanwhile. Their holders acquire them again before each acknowledgement.
+      if (key == kAllLeaseKeys && !is_first_round) continue;
       if (grantor_.Revoke(key)) MarkRevoked(key);
     }
     if (!keys.empty() && runtime_.Now() < predecessor_expiry_time_) {

@@ -8,7 +8,7 @@
 #include <list>
 #include <vector>
 
-#include "lease/lease_grantor.h"
+#include "lease/watch_table.h"
 
 namespace rowan {
 
@@ -33,6 +33,11 @@ class LeaseAuthority {
   // changed them itself and returns them with its next change, their writer has finished, or writes leave them alone.
   // They must not have been revoked lately, as they are where several hosts take turns.
   std::vector<std::optional<LeaseGrant>> GrantAfterChange(LeaseHolderId holder, std::span<const LeaseKeys> requests);
+  // For a WatchInodeQuery that was just answered from confirmed state.
+  std::optional<LeaseGrant> GrantWatch(LeaseHolderId holder, VolumeId volume, const WatchInodeQuery& query) {
+    return MayGrant() ? std::optional(watches_.Grant(holder, volume, query)) : std::nullopt;
+  }
+  WatchTable& watches() { return watches_; }
   void HandleReturn(const LeaseReturn& lease_return) { grantor_.HandleReturn(lease_return); }
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }
 
@@ -51,7 +56,10 @@ class LeaseAuthority {
     co_await RevokeKeys(list_keys);
     T result = co_await proposal;
     // The entry may still apply, at a time that nothing here will notice.
-    if (GetStatus(result).code == ErrorCode::kOutcomeUnknown) grants_leases_ = false;
+    if (GetStatus(result).code == ErrorCode::kOutcomeUnknown) {
+      grants_leases_ = false;
+      watches_.StartRevokingAll();
+    }
     // An entry that moved a name makes later ones, whose keys were listed before it applied, affect other keys. Marking
     // its keys now keeps them from being leased until those entries have applied too.
     MarkChanged(list_keys());
@@ -99,6 +107,7 @@ class LeaseAuthority {
   Runtime& runtime_;
   LeaseOptions options_;
   LeaseGrantor grantor_;
+  WatchTable watches_{runtime_, grantor_};
   TimePoint predecessor_expiry_time_;
   WaitQueue predecessor_expired_;
   TimePoint suspension_end_time_ = TimePoint::min();

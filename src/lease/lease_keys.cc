@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kContent = "/content";
 constexpr std::string_view kPermissions = "/permissions";
 constexpr std::string_view kNames = "/names";
+constexpr std::string_view kWatch = "/watch";
 
 constexpr uint32_t kMaxLeasedNameCount = 128;
 
@@ -51,6 +52,15 @@ LeaseKeys GetLookupKeys(VolumeId volume, const LookupQuery& lookup, const Result
 LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kContent); }
 
 LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kPermissions); }
+
+// The lowest bit stays set, so no watch has kAllLeaseKeys.
+LeaseKey GetWatchKey(LeaseKey key, SessionId session) {
+  return LeaseKey(key.value() ^ (ComputeChecksum(kWatch, session.value()) & ~uint64_t{1}));
+}
+
+LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query) {
+  return MakeKey(volume, query.inode, query.includes_content ? kContent : kPermissions);
+}
 
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing) {
   const VolumeId volume = query.view.volume;

@@ -17,6 +17,10 @@ using ChildFinder = absl::FunctionRef<InodeId(VolumeId, const LookupQuery&)>;
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode);
 LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode);
+// The key of the session's watch on a content or permissions key. Applied to that watch's key, it returns `key`.
+LeaseKey GetWatchKey(LeaseKey key, SessionId session);
+// The key whose changes revoke the watch of `query`.
+LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query);
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a
 // partial answer depends only on the permissions of the file that it has found.
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing);

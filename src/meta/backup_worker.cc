@@ -68,7 +68,9 @@ Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhas
   if (phase != volume::RevertPhase::kFinishing) {
     co_return (co_await proposal).status();
   }
-  co_return (co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; }, std::move(proposal))).status();
+  ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; }, std::move(proposal)));
+  co_await leases_.watches().RevokeAll();
+  co_return Status{};
 }
 
 Task<Status> BackupWorker::ProposeScheduledSnapshot(VolumeId volume) {

@@ -63,6 +63,10 @@ bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector
     if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
       answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
     }
+    const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
+    if (watch != nullptr && answer.answer.ok() && !query.view.snapshot) {
+      answer.lease = leases.GrantWatch(holder, query.view.volume, *watch);
+    }
     has_granted |= answer.lease.has_value();
   }
   return has_granted;
@@ -262,8 +266,10 @@ template <typename Command>
 Task<Result<typename Command::Response>> ShardService::ProposeChange(Command command,
                                                                      LeaseAuthority::KeyLister list_keys) {
   const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  co_return co_await leases->RunChange(std::move(list_keys),
-                                       shard_.ProposeInTerm(leadership_->term, std::move(command)));
+  auto response =
+      co_await leases->RunChange(std::move(list_keys), shard_.ProposeInTerm(leadership_->term, std::move(command)));
+  if (response.ok()) co_await leases->watches().RevokeAll();
+  co_return response;
 }
 
 template <typename Command>
@@ -282,6 +288,9 @@ Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitComman
   std::vector<Mutation>& mutations = command.mutations;
   std::vector<std::pair<size_t, Status>> refusals;
   for (size_t index = 0; index < mutations.size(); ++index) {
+    if (leadership_->leases->watches().PreventsWriteLease(mutations[index])) {
+      mutations[index].requests_write_lease = false;
+    }
     Status status = leadership_->drains.AdmitMutation(mutations[index]);
     if (status.ok()) status = leadership_->cuts->AdmitMutation(mutations[index]);
     if (!status.ok()) {
@@ -404,6 +413,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
   const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
   Task<Result<CommitResponse>> proposal = ProposeCommit(leadership_->term, ConvertFields<CommitCommand>(request));
+  co_await leases->watches().RevokeForWriteLeases(request.mutations);
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await leases->RunChange(list_keys, std::move(proposal)));
   if (CheckLeadership(group).ok()) {
     AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
@@ -415,6 +425,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   }
   response.commit_point = shard_.GetCommitPoint();
   response.batch_interval = batch_interval;
+  co_await leases->watches().RevokeForChanges(request.mutations, response.mutation_results);
   co_return response;
 }
 

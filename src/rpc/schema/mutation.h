@@ -178,6 +178,8 @@ struct WriteData {
   bool closes_file = false;  // Includes a CloseFile.
   std::optional<BufferedChange> buffered;
   bool removes_capabilities = false;  // Removes the xattr kCapabilityXattrName. Feature version 3.
+  // If set, the write is kConflict unless the file has this size. Feature version 4.
+  std::optional<uint64_t> expected_size;
 
   OperationProperties GetProperties() const {
     const auto kind = removes_capabilities ? OperationTarget::kPermissions : OperationTarget::kContent;

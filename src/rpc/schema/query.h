@@ -221,9 +221,23 @@ struct ListSnapshotsQuery {
   }
 };
 
-using Query =
-    std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery, ListXattrsQuery,
-                 GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery, ListUnfinishedQuery>;
+// As GetAttributesQuery, but its lease is a *watch*: the leader grants it also for a changing inode, revokes it after
+// another session's commit instead of before, and answers that session only once the revocation is acknowledged. So
+// a cached answer is not fresh. Feature version 4.
+struct WatchInodeQuery {
+  using Answer = Attributes;
+  InodeId inode;
+  SessionId session;
+  bool includes_content = false;  // Otherwise writes do not revoke the watch.
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kMerged, 1};
+  }
+};
+
+using Query = std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery,
+                           ListXattrsQuery, GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery,
+                           ListSnapshotsQuery, ListUnfinishedQuery, WatchInodeQuery>;
 using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
                             FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage>;
 

@@ -45,6 +45,7 @@ class MapReader {
   Result<Answer> AnswerTyped(const GetUsageQuery& query);
   Result<Answer> AnswerTyped(const ListSnapshotsQuery& query);
   Result<Answer> AnswerTyped(const ListUnfinishedQuery& query);
+  Result<Answer> AnswerTyped(const WatchInodeQuery& query) { return AnswerTyped(GetAttributesQuery{query.inode}); }
 
   VolumeMap& map_;
   Version snapshot_;

@@ -73,6 +73,9 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
   ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
   const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
   const ByteRange range{extent.file_offset, payload.range.length};
+  if (const uint64_t size = file->value.attributes.size; operation.expected_size.value_or(size) != size) {
+    return MakeError(ErrorCode::kConflict, "inode {} has the size {}, not the expected_size", operation.inode, size);
+  }
   if (operation.expected_extents_checksum) {
     ROWAN_RETURN_IF_ERROR(ValidateRange(range));
     const std::vector<Extent> replaced = context.volume.GetReader().ListExtents(file->value, range);
