@@ -1,5 +1,6 @@
 #include "runtime/system_call.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -66,10 +67,12 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
       return {CallKind::kSplice};
 #ifdef __x86_64__
     case SYS_open:
+      return {CallKind::kOpen, static_cast<int>(arguments[1])};
     case SYS_creat:
+      return {CallKind::kOpen, O_CREAT | O_WRONLY | O_TRUNC};
 #endif
     case SYS_openat:
-      return {CallKind::kOpen};
+      return {CallKind::kOpen, static_cast<int>(arguments[2])};
 #ifdef __x86_64__
     // The i386 rename, renameat and renameat2. The 64-bit calls of these numbers have no path.
     case 38:

@@ -29,8 +29,7 @@ enum class CallKind : uint8_t {
 
 struct SystemCall {
   CallKind kind = CallKind::kUnknown;
-  // The other fields are those of kRead and kWrite.
-  int flags = 0;  // RWF_*
+  int flags = 0;  // RWF_*, or O_* for kOpen. The other fields are those of kRead and kWrite.
   // A buffer and its length, or an array of iovec and its element count.
   bool is_vectored = false;
   uint64_t address = 0;

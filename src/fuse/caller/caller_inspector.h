@@ -10,13 +10,22 @@
 
 namespace rowan {
 
-// Why the kernel has sent a LOOKUP, or the GETATTR of a directory. All fields are false if that is unknown.
+// Why the kernel has sent a LOOKUP, a SETATTR or a GETATTR. All fields are false if that is unknown.
 struct RequestOrigin {
   bool is_known = false;
   bool is_permission_check = false;
   bool is_revalidation = false;      // The kernel has the name cached.
   bool is_first_lookup = false;      // It does not.
   bool is_of_renamed_entry = false;  // Of a rename's source or target, and not of a directory on their paths.
+  // Of a SETATTR with a size: the caller's own truncation, or the kernel's after a failed asynchronous write.
+  bool is_of_truncation = false;
+  bool is_of_write = false;
+};
+
+// The shared writable mappings into which a thread may be reading.
+struct BufferMappings {
+  std::set<uint64_t> nodes;        // Their inode numbers, of any file system.
+  bool are_buffers_known = false;  // Otherwise `nodes` has all of the process's.
 };
 
 // The request for which a thread waits. It decides which kernel locks the thread can hold.
@@ -86,6 +95,8 @@ class CallerInspector {
   virtual bool MayBeSambaCleanup(pid_t process_id) = 0;
   // The kernel tells a FUSE server nothing about mmap. True also if the thread's mappings are unknown.
   virtual Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) = 0;
+  // For a thread that waits for a direct READ. Empty if its mappings are unknown.
+  virtual Task<BufferMappings> FindReadBufferMappings(pid_t thread_id) = 0;
 
   // Searches of all processes. This one returns once each runnable thread with `node` open has run or slept.
   virtual Task<> WaitForPreemptedFileUsers(uint64_t node) = 0;

@@ -72,7 +72,9 @@ RequestOrigin ReadRequestOrigin(pid_t thread_id) {
           .is_revalidation = has("fuse_dentry_revalidate"),
           .is_first_lookup = has("fuse_lookup"),
           .is_of_renamed_entry = (has("do_renameat2") || has("filename_renameat2")) &&
-                                 (has("lookup_one_qstr_excl") || has("__lookup_hash")) && !has("ovl_lookup")};
+                                 (has("lookup_one_qstr_excl") || has("__lookup_hash")) && !has("ovl_lookup"),
+          .is_of_truncation = has("do_truncate"),
+          .is_of_write = has("fuse_direct_IO") || has("fuse_file_write_iter")};
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "fuse/caller/proc_inspector.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <csignal>
@@ -20,18 +22,49 @@ bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
   return false;
 }
 
+struct Mapping {
+  uint64_t start_address = 0;
+  uint64_t end_address = 0;
+  uint64_t node = 0;
+};
+
 // Parses the text of /proc/PID/maps. It ignores the device, so another file system's inode may match.
-bool ListsSharedWritableMapping(std::string_view maps_text, uint64_t node) {
+std::vector<Mapping> ParseSharedWritableMappings(std::string_view maps_text) {
   constexpr size_t kPermissionsIndex = 1;
   constexpr size_t kInodeIndex = 4;
-  const std::string inode_text = std::to_string(node);
+  std::vector<Mapping> mappings;
   for (const absl::string_view line : absl::StrSplit(absl::string_view(maps_text.data(), maps_text.size()), '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', kInodeIndex + 1));
-    if (fields.size() <= kInodeIndex || fields[kInodeIndex] != inode_text) continue;
-    const std::string& permissions = fields[kPermissionsIndex];
-    if (permissions.ends_with('s') && permissions.find('w') != std::string::npos) return true;
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::MaxSplits(' ', kInodeIndex + 1));
+    if (fields.size() <= kInodeIndex || !absl::EndsWith(fields[kPermissionsIndex], "s") ||
+        !absl::StrContains(fields[kPermissionsIndex], 'w')) {
+      continue;
+    }
+    const std::pair<absl::string_view, absl::string_view> addresses = absl::StrSplit(fields.front(), '-');
+    if (Mapping mapping; absl::SimpleHexAtoi(addresses.first, &mapping.start_address) &&
+                         absl::SimpleHexAtoi(addresses.second, &mapping.end_address) &&
+                         absl::SimpleAtoi(fields[kInodeIndex], &mapping.node)) {
+      mappings.push_back(mapping);
+    }
   }
-  return false;
+  return mappings;
+}
+
+BufferMappings ReadBufferMappings(pid_t thread_id) {
+  const std::vector<Mapping> mappings = ParseSharedWritableMappings(ReadProcessFile(thread_id, "maps"));
+  if (mappings.empty()) return {};
+  const SystemCall call = ReadSystemCall(thread_id);
+  if (call.kind == CallKind::kSplice) return {};
+  const std::vector<iovec> buffers =
+      call.kind == CallKind::kRead ? ReadCallBuffers(thread_id, call) : std::vector<iovec>();
+  BufferMappings result{.are_buffers_known = !buffers.empty()};
+  for (const Mapping& mapping : mappings) {
+    const auto overlaps_mapping = [&](const iovec& buffer) {
+      const auto address = reinterpret_cast<uintptr_t>(buffer.iov_base);
+      return address < mapping.end_address && address + buffer.iov_len > mapping.start_address;
+    };
+    if (buffers.empty() || std::ranges::any_of(buffers, overlaps_mapping)) result.nodes.insert(mapping.node);
+  }
+  return result;
 }
 
 }  // namespace
@@ -83,9 +116,13 @@ bool ProcInspector::IsUnmountCommand(pid_t thread_id) { return ReadProcessFile(t
 Task<bool> ProcInspector::MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) {
   const bool is_unmapped = co_await CallOnWorker(runtime_, kInspectionTimeout, [thread_id, node] {
     const std::string text = ReadProcessFile(thread_id, "maps");
-    return !text.empty() && !ListsSharedWritableMapping(text, node);
+    return !text.empty() && std::ranges::count(ParseSharedWritableMappings(text), node, &Mapping::node) == 0;
   });
   co_return !is_unmapped;
+}
+
+Task<BufferMappings> ProcInspector::FindReadBufferMappings(pid_t thread_id) {
+  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadBufferMappings(thread_id); });
 }
 
 }  // namespace rowan

@@ -40,6 +40,7 @@ class ProcInspector final : public CallerInspector {
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) override;
   bool MayBeSambaCleanup(pid_t process_id) override;
   Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) override;
+  Task<BufferMappings> FindReadBufferMappings(pid_t thread_id) override;
   Task<> WaitForPreemptedFileUsers(uint64_t node) override;
   Task<bool> IsEntryBusy(EntryName entry) override;
 

@@ -27,6 +27,12 @@ std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) 
           {kCapabilitiesOptionName, fmt::to_string(options.capabilities)}};
 }
 
+// A live mount of Rowan 0.3 has one more capability, and one of 0.2 two. The handlers still support them.
+bool AreFormerCapabilities(const std::string& text, unsigned capabilities) {
+  capabilities |= FUSE_CAP_AUTO_INVAL_DATA;
+  return text == fmt::to_string(capabilities) || text == fmt::to_string(capabilities | FUSE_CAP_ATOMIC_O_TRUNC);
+}
+
 // INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
 void RaiseReadAhead(dev_t device_number) {
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number)))
@@ -86,11 +92,7 @@ Status DeviceConnection::Mount() {
   if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
     for (const auto& [name, value] : *inherited_options) {
       if (fixed_options[name] == value) continue;
-      // A live mount of Rowan 0.2 has one more capability, which the handlers still support.
-      if (name == kCapabilitiesOptionName &&
-          value == fmt::to_string(options().capabilities | FUSE_CAP_ATOMIC_O_TRUNC)) {
-        continue;
-      }
+      if (name == kCapabilitiesOptionName && AreFormerCapabilities(value, options().capabilities)) continue;
       return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
                        fixed_options[name], options().mount_point);
     }
@@ -128,9 +130,10 @@ Task<> DeviceConnection::InvalidateEntry(uint64_t directory, std::string name) {
 }
 
 Task<> DeviceConnection::InvalidateContent(uint64_t node, ByteRange range) {
-  return SendNotification([node, range](fuse_session* library) {
+  Task<> drop = SendNotification([node, range](fuse_session* library) {
     fuse_lowlevel_notify_inval_inode(library, node, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
   });
+  return pinned_pages().RunDrop(node, std::move(drop));
 }
 
 Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> notify) {

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <climits>
+#include <csignal>
 
 #include "base/log.h"
 #include "client/mutation_journal.h"
@@ -18,6 +19,17 @@ constexpr Duration kUnmountQueryTimeout = 500ms;
 template <typename T>
 T& GetTrailingStruct(const iovec& part) {
   return *reinterpret_cast<T*>(static_cast<char*>(part.iov_base) + part.iov_len - sizeof(T));
+}
+
+bool HasFatalSignal(uint64_t signals) { return (signals >> (SIGKILL - 1) & 1) != 0; }
+
+// libfuse clears FATTR_FH in the message that it decodes, and a successor must find the original. A predecessor of
+// Rowan 0.3 has left only the handle.
+std::string CopySetAttributes(std::string_view request) {
+  std::string message(request);
+  auto* const arguments = reinterpret_cast<fuse_setattr_in*>(&message[sizeof(fuse_in_header)]);
+  if (arguments->fh != 0) arguments->valid |= FATTR_FH;
+  return message;
 }
 
 }  // namespace
@@ -136,6 +148,7 @@ void FuseConnection::Dispatch(std::span<char> message, bool is_interrupted) {
   std::string translation;
   if (header.opcode == FUSE_INIT) kernel_features_ = KernelFeatures(bytes);
   if (header.opcode == FUSE_SETXATTR) message = translation = TranslateSetXattr(bytes);
+  if (header.opcode == FUSE_SETATTR) message = translation = CopySetAttributes(bytes);
   const uint64_t previous_context = std::exchange(current_task_context, header.unique);
   // The kernel's own requests, such as the write-back of mapped pages, have neither a process nor a user.
   const uint32_t user_id = header.pid == 0 && header.uid == 0 ? kUnknownUserId : header.uid;
@@ -163,6 +176,18 @@ void FuseConnection::CancelHandlers() {
   for (const auto& [id, request] : std::exchange(requests_, {})) fuse_reply_none(request.library_request);
 }
 
+Task<bool> FuseConnection::MayBePageFault() {
+  const Request& request = requests_.at(current_task_context);
+  const fuse_in_header header = request.header;
+  const auto* const arguments = reinterpret_cast<const fuse_read_in*>(request.message.data() + sizeof(header));
+  if (header.opcode != FUSE_READ || (arguments->read_flags & FUSE_READ_LOCKOWNER) != 0) co_return false;
+  // `read` uses the pages of an immutable file, but those of a live one only as its buffer.
+  const bool is_live = file_system_->FindMutationJournal(header.nodeid) != nullptr;
+  const CallKind call =
+      (co_await inspector().FindSystemCall(static_cast<pid_t>(header.pid), WaitingRequest::kOther)).kind;
+  co_return call != CallKind::kSplice && (is_live || call == CallKind::kWrite);
+}
+
 Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
   const fuse_in_header& header = requests_.at(current_task_context).header;
   const bool may_precede_unmount =
@@ -186,7 +211,7 @@ Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Sta
     if (co_await WaitUntil(runtime(), changed, runtime().Now() + kSignalPollInterval) || status) continue;
     const uint64_t signals = inspector().FindSignals(fuse_req_ctx(request)->pid);
     const int error = SelectInterruptError(kind, signals, runtime().Now() - start_time);
-    if (error == 0) continue;
+    if (error == 0 || (!HasFatalSignal(signals) && co_await MayBePageFault()) || status) continue;
     fuse_reply_err(request, error);
     co_return;
   }

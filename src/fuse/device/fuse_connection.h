@@ -13,6 +13,7 @@
 #include "fuse/device/directory_offsets.h"
 #include "fuse/device/interrupt_policy.h"
 #include "fuse/device/kernel.h"
+#include "fuse/device/pinned_pages.h"
 #include "fuse/device/reply_deadline.h"
 #include "fuse/supervisor/mount_point.h"
 #include "runtime/synchronization.h"
@@ -79,6 +80,7 @@ class FuseConnection : public Kernel {
   virtual bool fails_inherited_requests() const = 0;
   RetainedMemory& retained_memory() const { return memory_; }
   DirectoryOffsets& directory_offsets() { return directory_offsets_; }
+  PinnedPages& pinned_pages() { return pinned_pages_; }
 
  protected:
   struct Request {
@@ -108,11 +110,14 @@ class FuseConnection : public Kernel {
   void Negotiate(fuse_conn_info& connection);
   void FinishRequest(uint64_t id, std::span<const iovec> parts);
   static ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* connection);
+  // Whether the current request may be the READ of a page fault, which cannot fail with EINTR.
+  Task<bool> MayBePageFault();
   Task<> RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
 
   RetainedMemory& memory_;
   FuseOptions options_;
   DirectoryOffsets directory_offsets_{&memory_};
+  PinnedPages pinned_pages_{*this};
   MountedFileSystem* file_system_ = nullptr;
   KernelFeatures kernel_features_;
   std::shared_ptr<fuse_session> library_;

@@ -26,11 +26,12 @@ bool HasSameInode(const Result<Attributes>& left, const Result<Attributes>& righ
 }  // namespace
 
 AttributeResolver::AttributeResolver(Runtime& runtime, ViewReader& reader, CallerInspector& inspector,
-                                     PermissionChecker& permissions, bool uses_kernel_cache)
+                                     PermissionChecker& permissions, InodeWatcher& watcher, bool uses_kernel_cache)
     : runtime_(runtime),
       reader_(reader),
       inspector_(inspector),
       permissions_(permissions),
+      watcher_(watcher),
       uses_kernel_cache_(uses_kernel_cache),
       threads_(kMaxThreadCount),
       max_inodes_(kMaxNameCount),
@@ -111,6 +112,9 @@ Task<bool> AttributeResolver::IsDirectoryCheck(pid_t thread_id, InodeId inode) {
 
 Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id, InodeId inode,
                                                                 bool is_directory_check) {
+  const Thread* const thread = threads_.Find(thread_id);
+  const Result<Attributes>* const found = thread != nullptr ? &thread->last_lookup.answer : nullptr;
+  const bool is_found_file = found != nullptr && found->ok() && (*found)->inode == inode && S_ISREG((*found)->mode);
   ForgetThread(thread_id);
   size_t* const check_count = is_directory_check ? check_counts_.Find(inode) : nullptr;
   if (check_count != nullptr && ++*check_count % kChecksPerLeaseRequest == 0 &&
@@ -118,10 +122,22 @@ Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id,
     lease_requests_.Spawn(reader_.Prefetch(GetAttributesQuery{inode}));
   }
   const GetAttributesQuery query{inode, /*is_for_traversal=*/is_directory_check};
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(query));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                            co_await (is_found_file ? FetchFileAttributes(thread_id, inode) : reader_.RunQuery(query)));
   if (S_ISREG(attributes.mode) && thread_id != 0) GetThread(thread_id).checked_file = attributes;
   if (S_ISDIR(attributes.mode) && check_counts_.Find(inode) == nullptr) check_counts_.Insert(inode, 0);
   co_return attributes;
+}
+
+Task<Result<Attributes>> AttributeResolver::FetchFileAttributes(pid_t thread_id, InodeId inode) {
+  if (watcher_.NeedsWatch(inode, {.is_readable = true})) {
+    const SystemCall call = co_await inspector_.FindSystemCall(thread_id, WaitingRequest::kPathWalk);
+    const auto usage = InodeWatcher::Usage::FromOpenFlags(call.flags);
+    if (call.kind == CallKind::kOpen && watcher_.NeedsWatch(inode, usage)) {
+      co_return co_await watcher_.AcquireWatch(inode, usage);
+    }
+  }
+  co_return co_await reader_.RunQuery(GetAttributesQuery{inode});
 }
 
 // Other sources of an OPEN than `open`, such as fanotify, may make no check.

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "base/lru_cache.h"
+#include "fuse/live/inode_watcher.h"
 #include "fuse/live/permissions.h"
 
 namespace rowan {
@@ -19,7 +20,7 @@ class AttributeResolver {
  public:
   // With `uses_kernel_cache`, another thread's lookup may cache a name, so no second LOOKUP is certain.
   AttributeResolver(Runtime& runtime, ViewReader& reader, CallerInspector& inspector, PermissionChecker& permissions,
-                    bool uses_kernel_cache);
+                    InodeWatcher& watcher, bool uses_kernel_cache);
 
   // kStale makes the kernel repeat the call: see IsRenameRace.
   Task<Result<Attributes>> AnswerLookup(Caller& caller, LookupQuery lookup);
@@ -55,6 +56,9 @@ class AttributeResolver {
   Thread& GetThread(pid_t thread_id);
   // Sets `will_repeat` if the kernel is certain to send `lookup` again in this call.
   Task<Result<Attributes>> RunLookup(pid_t thread_id, LookupQuery lookup, bool& will_repeat);
+  // For the GETATTR of a file that the thread has just looked up. If it is opening the file, one validation brings the
+  // attributes and the watch.
+  Task<Result<Attributes>> FetchFileAttributes(pid_t thread_id, InodeId inode);
   Task<bool> IsRenameRace(pid_t thread_id);
   void RecordInode(const Name& name, InodeId inode);
 
@@ -62,6 +66,7 @@ class AttributeResolver {
   ViewReader& reader_;
   CallerInspector& inspector_;
   PermissionChecker& permissions_;
+  InodeWatcher& watcher_;
   const bool uses_kernel_cache_;
   LruCache<pid_t, Thread> threads_;  // Without the id 0, which stands for many threads.
   // For a recently used name, no lower than any inode that the kernel may have under it. Inode ids only grow.

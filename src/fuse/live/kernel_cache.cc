@@ -30,12 +30,8 @@ Duration GetNameExpiry() {
 }  // namespace
 
 KernelCache::KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& reader, bool is_enabled,
-                         std::function<void(LeaseKey)> on_revocation)
-    : connection_(connection),
-      nodes_(nodes),
-      reader_(reader),
-      is_enabled_(is_enabled),
-      on_revocation_(std::move(on_revocation)) {
+                         ExternalCache& open_inodes)
+    : connection_(connection), nodes_(nodes), reader_(reader), is_enabled_(is_enabled), open_inodes_(open_inodes) {
   reader_.SetExternalCache(this);
 }
 
@@ -142,7 +138,9 @@ bool KernelCache::MayHaveName(LeaseKey key) const {
   });
 }
 
-bool KernelCache::TryDrop(LeaseKey key) {
+bool KernelCache::TryDrop(LeaseKey key) { return TryDropRecord(key) && open_inodes_.TryDrop(key); }
+
+bool KernelCache::TryDropRecord(LeaseKey key) {
   if (key == kAllLeaseKeys) {
     for (auto& [record_key, record] : records_) DropAttributes(record);
     return !MayHaveName(key);
@@ -158,18 +156,21 @@ bool KernelCache::TryDrop(LeaseKey key) {
 
 // Not a coroutine: the attributes are dropped before this returns.
 Task<> KernelCache::Drop(std::vector<LeaseKey> keys) {
-  std::ranges::for_each(keys, on_revocation_);
-  std::erase_if(keys, [this](LeaseKey key) { return TryDrop(key); });
-  return WaitForExpiry(std::move(keys));
+  Task<> refresh = open_inodes_.Drop(keys);
+  std::erase_if(keys, [this](LeaseKey key) { return TryDropRecord(key); });
+  return WaitForExpiry(std::move(keys), std::move(refresh));
 }
 
-Task<> KernelCache::WaitForExpiry(std::vector<LeaseKey> keys) {
-  // A key may be leased again meanwhile, and new timeouts would prolong the wait.
-  ++expiry_wait_count_;
-  const absl::Cleanup finish = [this] { --expiry_wait_count_; };
-  for (const LeaseKey key : keys) {
-    while (!TryDrop(key)) co_await connection_.runtime().Sleep(1ms);
+Task<> KernelCache::WaitForExpiry(std::vector<LeaseKey> keys, Task<> refresh) {
+  {
+    // A key may be leased again meanwhile, and new timeouts would prolong the wait.
+    ++expiry_wait_count_;
+    const absl::Cleanup finish = [this] { --expiry_wait_count_; };
+    for (const LeaseKey key : keys) {
+      while (!TryDropRecord(key)) co_await connection_.runtime().Sleep(1ms);
+    }
   }
+  co_await refresh;
 }
 
 }  // namespace rowan

@@ -19,8 +19,9 @@ namespace rowan {
 
 class KernelCache final : public ExternalCache {
  public:
+  // `open_inodes` gets every revocation too.
   KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& reader, bool is_enabled,
-              std::function<void(LeaseKey)> on_revocation);
+              ExternalCache& open_inodes);
   ~KernelCache() override;
 
   // Each returns true if it has replied, with a timeout.
@@ -59,13 +60,14 @@ class KernelCache final : public ExternalCache {
   void DropAttributes(Record& record);
   Task<> DropAclAfterTimeout(InodeId inode);
   bool MayHaveName(LeaseKey key) const;
-  Task<> WaitForExpiry(std::vector<LeaseKey> keys);
+  bool TryDropRecord(LeaseKey key);
+  Task<> WaitForExpiry(std::vector<LeaseKey> keys, Task<> refresh);
 
   FuseConnection& connection_;
   const NodeMap nodes_;
   ViewReader& reader_;
   bool is_enabled_;
-  std::function<void(LeaseKey)> on_revocation_;
+  ExternalCache& open_inodes_;
   absl::flat_hash_map<LeaseKey, Record> records_;
   absl::flat_hash_map<pid_t, UnconfirmedName> unconfirmed_names_;
   TimePoint next_sweep_time_;

@@ -2,8 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "lease/lease_keys.h"
-
 namespace rowan {
 namespace {
 
@@ -14,9 +12,6 @@ constexpr size_t kMaxUpdateCount = 4;
 constexpr int kMaxUpdateAttemptCount = 32;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxUpdateRetryDelay = 50ms;
-// Most files are closed sooner, and then cost no query.
-constexpr Duration kOwnerWatchDelay = 100ms;
-constexpr Duration kMaxOwnerPollInterval = 1s;
 
 bool HasPermissions(const Attributes& attributes, const InodeStatus& permissions) {
   return ((attributes.mode ^ permissions.mode) & (ACCESSPERMS | S_ISVTX)) == 0 &&
@@ -97,37 +92,11 @@ Task<Result<Attributes>> KernelPermissions::AnswerUpdate(InodeId inode) {
   co_return attributes;
 }
 
-void KernelPermissions::AddHandle(InodeId inode, uint64_t handle) {
-  OwnerWatch& watch = owner_watches_[GetPermissionsKey(client_.volume().id, inode)];
-  if (watch.handles.empty()) watch.task.Spawn(WatchOwner(inode, watch.revoked));
-  watch.handles.insert(handle);
-}
-
 void KernelPermissions::RemoveHandle(InodeId inode, uint64_t handle) {
-  const auto found = owner_watches_.find(GetPermissionsKey(client_.volume().id, inode));
-  if (found == owner_watches_.end()) return;
-  found->second.handles.erase(handle);
-  if (found->second.handles.empty()) owner_watches_.erase(found);
-}
-
-void KernelPermissions::HandleRevocation(LeaseKey key) {
-  if (const auto found = owner_watches_.find(key); found != owner_watches_.end()) found->second.revoked.NotifyAll();
-}
-
-// It costs no message while the permissions are leased. A revocation precedes its change, so polling follows it.
-Task<> KernelPermissions::WatchOwner(InodeId inode, WaitQueue& revoked) {
-  const GetAttributesQuery query{inode, /*is_for_traversal=*/true};
-  ViewReader& reader = client_.reader();
-  for (Duration interval = kOwnerWatchDelay;;) {
-    const bool is_revoked = co_await WaitUntil(runtime_, revoked, runtime_.Now() + interval);
-    interval = is_revoked ? kMinRetryDelay : std::min(2 * interval, kMaxOwnerPollInterval);
-    const std::optional<Attributes> attributes = co_await reader.PeekAttributes(query);
-    const Entry* const entry = entries_.Find(inode);
-    if (attributes && (entry == nullptr || entry->needs_update || entry->attributes.user_id != attributes->user_id)) {
-      co_await PrepareReply(*attributes, /*is_open=*/true);
-    }
-    if (reader.FindLeasedAttributes(query)) interval = kMaxOwnerPollInterval;
-  }
+  const auto found = handles_.find(inode);
+  if (found == handles_.end()) return;
+  found->second.erase(handle);
+  if (found->second.empty()) handles_.erase(found);
 }
 
 void KernelPermissions::RecordReply(const Attributes& attributes, bool is_open) {
@@ -139,7 +108,7 @@ void KernelPermissions::RecordReply(const Attributes& attributes, bool is_open) 
   }
   UpdateEntry(*entry, attributes);
   entry->has_pending_restriction &= is_open;
-  if (entry->former_owner_id && !owner_watches_.contains(GetPermissionsKey(client_.volume().id, attributes.inode))) {
+  if (entry->former_owner_id && !handles_.contains(attributes.inode)) {
     entry->former_owner_id.reset();
   }
 }

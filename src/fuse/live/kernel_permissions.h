@@ -5,8 +5,8 @@
 // overtaken, and no notification sets a mode or an owner. So before a reply with changed permissions, the mount runs an
 // *update*: it delays the inode's other requests, and calls `stat` on the inode until the kernel has taken a reply.
 //
-// The kernel sends no request before it checks the owner for fchmod, fchown, futimens or a change of an ACL. So the
-// mount watches the owners of open inodes, and repeats the checks of every inode whose permissions have changed.
+// The kernel sends no request before it checks the owner for fchmod, fchown, futimens or a change of an ACL. So
+// InodeWatcher updates open inodes, and the mount repeats the checks of every inode whose permissions have changed.
 #pragma once
 
 #include <map>
@@ -55,24 +55,17 @@ class KernelPermissions {
   // Null if nothing is known. The pointer is valid until the next call that records attributes.
   const Entry* Find(InodeId inode) { return entries_.Find(inode); }
 
-  // While `inode` has a handle, another host's chown causes an update without any request.
-  void AddHandle(InodeId inode, uint64_t handle);
+  // For Entry::former_owner_id.
+  void AddHandle(InodeId inode, uint64_t handle) { handles_[inode].insert(handle); }
   void RemoveHandle(InodeId inode, uint64_t handle);
-  void HandleRevocation(LeaseKey key);
 
  private:
   struct Update {
     Future<bool> finished;
     std::optional<Attributes> last_answer;
   };
-  struct OwnerWatch {
-    std::set<uint64_t> handles;
-    WaitQueue revoked;
-    TaskGroup task;
-  };
 
   Task<> RunUpdate(InodeId inode);
-  Task<> WatchOwner(InodeId inode, WaitQueue& revoked);
 
   Kernel& kernel_;
   Runtime& runtime_ = kernel_.runtime();
@@ -81,7 +74,7 @@ class KernelPermissions {
   LruCache<InodeId, Entry> entries_;
   std::map<InodeId, Update> updates_;
   Semaphore update_slots_;
-  std::map<LeaseKey, OwnerWatch> owner_watches_;
+  std::map<InodeId, std::set<uint64_t>> handles_;
   TaskGroup update_tasks_;
 };
 

@@ -18,6 +18,7 @@ constexpr int kNoAppendFlag = 0x20;
 
 void LiveFileSystem::StartServing() {
   client_.mutation_journal().SetRequestFilter(std::bind_front(&FuseConnection::IsUnanswered, &connection()));
+  watcher_.Start();
   const size_t request_page_count = connection().GetRequestPageCount();
   if (request_page_count >= kMaxRequestPages) return;
   split_reads_.emplace(runtime(), inspector(), client_.reader(), request_page_count,
@@ -72,10 +73,14 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
     }
     co_return MakeError(ErrorCode::kNotSupported);
   }
+  const PinnedPages::Read read = connection().pinned_pages().BeginRead(part.thread_id);
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
                                                                           : ReadFully(part.inode.value(), part.range)));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
-  if (!data.empty()) co_await page_cache_.PrepareReadReply(part.inode, part.range.offset + data.size());
+  if (!data.empty()) {
+    co_await page_cache_.PrepareReadReply(part.inode, part.range.offset + data.size());
+    ROWAN_CO_RETURN_IF_ERROR(co_await connection().pinned_pages().CheckRead(read));
+  }
   co_return connection().ReplyWithData(request, data);
 }
 
@@ -90,6 +95,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
       ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
     }
     if (open_file->has_writable_handles()) {
+      connection().pinned_pages().AddFile(nodes_.GetNode(inode));
       co_await baselines_.PrepareRead(inode, range);
     }
   }
@@ -122,6 +128,7 @@ Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer 
     baselines_.RecordWrite(write.inode, write.offset, data.view());
   } else {
     baselines_.RecordFailedWrite(write.inode, write.offset, mask);
+    file.RecordPageWriteError(status.code);
     file.RecordFailure(UnfinishedCause::kWriteFailed);
   }
   co_return status;
@@ -131,7 +138,6 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
                                    fuse_file_info file) {
   const CallPart part{fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}};
   WriteData write{.inode = part.inode, .offset = part.range.offset};
-  page_cache_.RecordLocalWrite(part.inode);
   // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
   if (file.writepage) {
     const auto open_file = FindOpenFile(node);
@@ -143,7 +149,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
     ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));
     const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0 && !write.removes_capabilities;
-    const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part.thread_id, write, is_deferred);
+    const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part, write, is_deferred);
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
         part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
     if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
@@ -154,29 +160,49 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
 
 // A request shows the handle's O_APPEND, but not the RWF_APPEND or RWF_NOAPPEND of one call. The kernel gives an append
 // the offset of its own file size, so the call is examined only if its offset and its handle's flag may disagree.
-Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data) {
+Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool is_deferred, Buffer data) {
   const auto open_file = FindOpenFile(write.inode.value());
-  const auto is_outgrown = [&] { return page_cache_.IsOutgrownSize(write.inode, write.offset); };
-  const bool may_be_append = page_cache_.MayBeKernelSize(write.inode, write.offset);
-  bool needs_call_flags = write.is_append && !may_be_append;
-  if (!write.is_append && (may_be_append || is_outgrown())) {
-    WriteData write_to_hole = write;
-    write_to_hole.expected_extents_checksum = ComputeExtentsChecksum({});
-    const Status status = co_await open_file->Write(thread_id, write_to_hole, data, is_deferred);
-    if (status.code != ErrorCode::kConflict) co_return status;
-    needs_call_flags = true;
-    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(write.inode));
+  const pid_t thread_id = part.thread_id;
+  const bool may_be_at_end = page_cache_.MayBeKernelSize(write.inode, write.offset);
+  const bool is_ambiguous = may_be_at_end && !write.is_append;
+  Status status = MakeError(ErrorCode::kConflict);
+  if (is_ambiguous && client_.feature_version() >= kFeatureVersion4) {
+    WriteData write_at_end = write;
+    write_at_end.expected_size = write.offset;
+    status = co_await open_file->Write(thread_id, write_at_end, data, is_deferred);
   }
-  if (needs_call_flags) {
+  if (status.code == ErrorCode::kConflict && may_be_at_end != write.is_append) {
     const SystemCall call = co_await inspector().FindSystemCall(thread_id, WaitingRequest::kTransfer);
     if (call.kind == CallKind::kWrite && (call.flags & (RWF_APPEND | kNoAppendFlag)) != 0) {
       write.is_append = (call.flags & RWF_APPEND) != 0;
     }
-    // A hidden RWF_APPEND would overwrite another host's append. If the call is repeated, the kernel has the new size.
-    if (call.kind == CallKind::kUnknown && !write.is_append && is_outgrown()) {
-      co_return MakeError(ErrorCode::kInterrupted);
+    if (call.kind == CallKind::kUnknown && is_ambiguous) {
+      status = co_await WriteHiddenCallAtEnd(thread_id, write, is_deferred, data);
+      if (status.code == ErrorCode::kConflict)
+        ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefuseAmbiguousWrite(part));
     }
   }
+  const uint64_t kernel_end_offset = write.offset + data.size();
+  if (status.code == ErrorCode::kConflict)
+    status = co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
+  ROWAN_CO_RETURN_IF_ERROR(status);
+  // The kernel would crop a mapped store to an append that has followed another host's.
+  if (write.is_append && open_file->write_end_offset() > kernel_end_offset) {
+    co_await page_cache_.PrepareReadReply(write.inode, open_file->write_end_offset());
+  }
+  co_await watcher_.ReplaceReturnedLeases();
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::WriteHiddenCallAtEnd(pid_t thread_id, WriteData write, bool is_deferred, Buffer data) {
+  // A later part of the same call may have extended the file first, or a predecessor's attempt may have.
+  if (!page_cache_.HasParallelWrites(write.inode) && !client_.mutation_journal().HasInheritedMutation()) {
+    if (client_.feature_version() >= kFeatureVersion4) co_return MakeError(ErrorCode::kConflict);
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await FetchAttributes(write.inode));
+    if (file.size != write.offset) co_return MakeError(ErrorCode::kConflict);
+  }
+  write.expected_extents_checksum = ComputeExtentsChecksum({});
+  const auto open_file = FindOpenFile(write.inode.value());
   co_return co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
 }
 
@@ -198,6 +224,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
                            .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
                            .punches_hole = (mode & kZeroingModes) != 0,
                            .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0};
+  const auto size_change = page_cache_.BeginSizeChange(allocation.extends_size ? allocation.inode : InodeId());
   if (!allocation.punches_hole) ROWAN_CO_RETURN_IF_ERROR(co_await CheckQuota(allocation.inode, length));
   ROWAN_CO_ASSIGN_OR_RETURN(allocation.clears_privilege_bits, co_await RemovePrivileges(request, allocation.inode));
   if (allocation.extends_size) co_await RecordExtension(node);
@@ -209,6 +236,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   if (allocation.punches_hole && open_file->is_page_cached()) {
     co_await InvalidatePages(node, allocation.range);
   }
+  page_cache_.RecordAllocation(allocation.inode, length, (mode & FALLOC_FL_PUNCH_HOLE) != 0);
   if (allocation.extends_size) co_await page_cache_.PrepareExtension(allocation.inode, offset + length);
   co_return ReplySuccess(request);
 }
@@ -221,6 +249,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
                  .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                  .target_inode = InodeId(target),
                  .target_offset = static_cast<uint64_t>(target_offset)};
+  const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
   co_await target_file->BeginChange(fuse_req_ctx(request)->pid);
@@ -231,12 +260,12 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
   target_file->RecordResult(result);
+  co_await watcher_.ReplaceReturnedLeases();
   if (result.range.length > 0) {
     co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
   }
   if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
   // The kernel ends a copy at the size that it last saw, without a request.
-  page_cache_.RecordCopySource(copy.source_inode);
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
   fuse_reply_write(request, result.range.length);
   co_return Status{};

@@ -61,6 +61,9 @@ class LiveFileSystem::PendingHandle {
 
   // Replies to CREATE if `has_entry`, and otherwise to OPEN.
   Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
+    const auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
+    attributes = co_await owner_.watcher_.PrepareOpen(attributes, usage);
+    owner_.watcher_.AddHandle(inode_, handle_, usage, attributes);
     const bool keeps_pages =
         co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
     const fuse_entry_param entry = MakeEntry(attributes, owner_.nodes_.GetNode(inode_), 0);
@@ -82,6 +85,8 @@ void LiveFileSystem::InheritOpenFiles() {
     for (const auto& [handle, is_writable] : file->handles()) {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
       kernel_permissions_.AddHandle(file->inode(), handle);
+      watcher_.AddHandle(file->inode(), handle, {.is_readable = true, .is_writable = is_writable});
+      if (is_writable) connection().pinned_pages().AddFile(nodes_.GetNode(file->inode()));
     }
     if (connection().fails_inherited_requests() && file->has_handles()) {
       file->RecordFailure(UnfinishedCause::kWriteFailed);
@@ -212,12 +217,14 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
   if (!open_file->IsWritable(file.fh)) co_return ReplySuccess(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
+  ROWAN_CO_RETURN_IF_ERROR(open_file->CheckPageWrites(file.fh));
   co_await open_file->UnchargeIfNameless();
   co_return ReplySuccess(request);
 }
 
 Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
+  open_file->ForgetPageWriteError(file.fh);
   ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
   co_return ReplySuccess(request);
 }
@@ -236,12 +243,14 @@ Task<Status> LiveFileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t node, fu
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   pending_truncations_.Remove(handle);
   kernel_permissions_.RemoveHandle(inode, handle);
+  watcher_.RemoveHandle(inode, handle);
   const auto file = FindOpenFile(inode.value());
   if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);
   co_await file->RemoveHandle(handle);
   if (!file->has_writable_handles()) {
     baselines_.ForgetFile(inode);
+    connection().pinned_pages().RemoveFile(nodes_.GetNode(inode));
   }
   ForgetFileIfClosed(*file);
 }
@@ -313,7 +322,14 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
     if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
       co_await InvalidatePages(node);
     }
-    if (status.ok()) co_return ReplySuccess(request);
+    // The kernel crops the write-back of a page to its own size, and raises SIGBUS beyond that.
+    if (status.ok() && lock.type != LockType::kUnlocked && watcher_.MayHaveOutdatedContent(InodeId(node))) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(InodeId(node)));
+    }
+    if (status.ok()) {
+      connection().pinned_pages().RecordReply(fuse_req_ctx(request)->pid);
+      co_return ReplySuccess(request);
+    }
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
     ROWAN_CO_RETURN_IF_ERROR(
         co_await open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; }));
@@ -321,6 +337,7 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
 }
 
 Task<> LiveFileSystem::PrepareHandover() {
+  watcher_.Stop();
   co_await client_.StopBuffering();
   co_await client_.reader().ReturnLeases();
 }
@@ -334,6 +351,7 @@ Task<Status> LiveFileSystem::FlushOpenFiles() {
 }
 
 Task<Status> LiveFileSystem::Shutdown() {
+  watcher_.Stop();
   co_await JoinWithTimeout(runtime(), handle_removals_, kShutdownTimeout);
   handle_removals_.Cancel();
   close_retries_.Cancel();

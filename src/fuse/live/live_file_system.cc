@@ -27,19 +27,22 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       nodes_(nodes),
       snapshots_(snapshots),
       allows_split_io_(options.allows_split_io),
-      kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache,
-                    [this](LeaseKey key) { kernel_permissions_.HandleRevocation(key); }),
+      watcher_(connection.runtime(), client, options.can_hold_leases,
+               std::bind_front(&LiveFileSystem::UpdateKernel, this)),
+      kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache, watcher_),
       baselines_(connection.runtime(), *client.retained_memory(), getpagesize(),
                  options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
                  [&connection, nodes](InodeId inode, ByteRange range) {
                    return connection.InvalidateContent(nodes.GetNode(inode), range);
                  }),
-      page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
+      page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this), client.retained_memory(),
+                  std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_)),
       moved_directories_(connection.runtime(), connection.inspector()),
       pending_truncations_(connection.runtime(), *client.retained_memory()),
       kernel_permissions_(connection, nodes, client),
       permissions_(client, kernel_permissions_, std::bind_front(&LiveFileSystem::IsOpenForWriting, this)),
-      resolver_(connection.runtime(), client.reader(), connection.inspector(), permissions_, options.uses_kernel_cache),
+      resolver_(connection.runtime(), client.reader(), connection.inspector(), permissions_, watcher_,
+                options.uses_kernel_cache),
       privileges_(client) {
   InheritOpenFiles();
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
@@ -50,6 +53,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
 }
 
 LiveFileSystem::~LiveFileSystem() {
+  watcher_.Stop();  // Its tasks use the members that are destroyed first.
   client_.SetLossHandler(nullptr);
   client_.SetHeldInodeLister([] { return std::vector<InodeId>(); });
 }
@@ -68,6 +72,11 @@ std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
   return inodes;
 }
 
+Task<> LiveFileSystem::UpdateKernel(Attributes attributes, bool includes_content) {
+  co_await kernel_permissions_.PrepareReply(attributes, /*is_open=*/true);
+  if (includes_content) co_await page_cache_.RefreshFile(attributes);
+}
+
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
@@ -84,6 +93,8 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   if (const auto file = result->attributes ? FindOpenFile(result->attributes->inode.value()) : nullptr) {
     file->RecordResult(*result);
   }
+  const bool is_removed = result->attributes && result->attributes->link_count == 0;
+  co_await watcher_.ReplaceReturnedLeases(is_removed ? result->attributes->inode : InodeId());
   co_return result;
 }
 
@@ -160,8 +171,13 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
 Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), S_IROTH));
+  const InodeId inode(node);
+  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  const Attributes attributes = entry != nullptr ? entry->attributes : Attributes{.inode = inode};
+  co_await watcher_.PrepareOpen(attributes, {});
   file.fh = current_task_context;
-  kernel_permissions_.AddHandle(InodeId(node), file.fh);
+  kernel_permissions_.AddHandle(inode, file.fh);
+  watcher_.AddHandle(inode, file.fh, {}, attributes);
   fuse_reply_open(request, &file);
   co_return Status{};
 }
@@ -193,6 +209,9 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
                             co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check));
   if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
+  if (co_await page_cache_.WaitForSizeChange(attributes)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), false));
+  }
   if (const auto handle = pending_truncations_.FindHandle(thread_id, attributes.inode)) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes));
     pending_truncations_.Remove(*handle);
@@ -201,10 +220,15 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   co_await kernel_permissions_.PrepareReply(attributes, open_files_.contains(attributes.inode));
   page_cache_.RecordWriterReturn(attributes.inode, thread_id);
   // The request has a handle if it is for SEEK_END.
-  co_await page_cache_.PrepareReply(attributes, /*is_for_seek=*/file.fh != 0);
+  if (file.fh != 0) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.PrepareSeekReply(attributes, thread_id));
+  } else {
+    co_await page_cache_.PrepareReply(attributes);
+  }
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
   // Programs take a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
+  attributes.allocated_bytes = std::max(attributes.allocated_bytes, page_cache_.GetPreallocatedBytes(attributes.inode));
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 
@@ -230,22 +254,31 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
+  const auto size_change = page_cache_.BeginSizeChange(change.size ? change.inode : InodeId());
+  std::optional<Attributes> unchanged_file;
   if (change.size) {
     Caller caller = GetCaller(request);
     if (!change.is_open_for_writing) {
       ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, change.inode, S_IWOTH));
-    } else {
-      ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.CheckTruncation(change.inode, *change.size, caller.thread_id()));
+    } else if (!client_.mutation_journal().HasInheritedMutation()) {
+      ROWAN_CO_ASSIGN_OR_RETURN(unchanged_file,
+                                co_await page_cache_.CheckTruncation(change.inode, *change.size, caller.thread_id()));
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
+    if (!unchanged_file) {
+      ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
+    }
     if (change.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));
     co_await RecordExtension(node);
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await CommitAttributes(request, change));
+  Attributes attributes = unchanged_file.value_or(Attributes{});
+  if (!unchanged_file) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await CommitAttributes(request, change));
+  }
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
   if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
   page_cache_.RecordExactSize(attributes);
+  if (change.size) connection().pinned_pages().RecordDrop(nodes_.GetNode(change.inode));
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 

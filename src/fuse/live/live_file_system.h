@@ -28,15 +28,18 @@ class SnapshotFileSystem;
 class LiveFileSystem final : public FileSystem {
  public:
   // FUSE_CAP_ATOMIC_O_TRUNC is left out, because the kernel can refuse an open after the reply to its OPEN (I19).
-  static constexpr unsigned kCapabilities =
-      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
+  // So is FUSE_CAP_AUTO_INVAL_DATA, with which a `stat` drops all pages after this host's own write.
+  static constexpr unsigned kCapabilities = FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_DONT_MASK;
 
   LiveFileSystem(FuseConnection& connection, VolumeClient& client, NodeMap nodes, SnapshotFileSystem& snapshots,
                  const LiveMountOptions& options);
   ~LiveFileSystem() override;
 
   bool HasOpenFiles() const { return !open_files_.empty(); }
-  void ReleaseDirectory(InodeId inode, uint64_t handle) { kernel_permissions_.RemoveHandle(inode, handle); }
+  void ReleaseDirectory(InodeId inode, uint64_t handle) {
+    kernel_permissions_.RemoveHandle(inode, handle);
+    watcher_.RemoveHandle(inode, handle);
+  }
   // Call it before the first handler runs, once the connection has INIT and the requests that it repeats.
   void StartServing();
   // As in MountedFileSystem.
@@ -61,6 +64,8 @@ class LiveFileSystem final : public FileSystem {
     return {*fuse_req_ctx(request), inspector(), client_.volume().is_root_squashed};
   }
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
+  // As InodeWatcher::KernelUpdater.
+  Task<> UpdateKernel(Attributes attributes, bool includes_content);
   // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
   Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
@@ -138,7 +143,9 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> ReadPages(fuse_req_t request, CallPart part);
   Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) override;
   Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
-  Task<Status> WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data);
+  Task<Status> WriteDirectly(CallPart part, WriteData write, bool is_deferred, Buffer data);
+  // For a write whose offset may be the kernel's size. kConflict unless it is certain to be the end of the file.
+  Task<Status> WriteHiddenCallAtEnd(pid_t thread_id, WriteData write, bool is_deferred, Buffer data);
   Task<Status> WritePages(OpenFile& file, WriteData write, Buffer data);
   Task<Status> CheckQuota(InodeId inode, uint64_t length);
   Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
@@ -151,6 +158,7 @@ class LiveFileSystem final : public FileSystem {
   SnapshotFileSystem& snapshots_;
   const bool allows_split_io_;
   bool has_refused_foreign_read_ = false;
+  InodeWatcher watcher_;
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;

@@ -106,6 +106,7 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   if (options.has_all_volumes && !supervisor.is_resuming()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await pool.Call(ListGrantedVolumesRequest{}));
   }
+  options.can_hold_leases = pool.options().uses_leases && pool.options().cache_bytes > 0;
   // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
   RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());

@@ -29,6 +29,7 @@ struct LiveMountOptions : MountOptions {
   bool allows_split_io = false;
   // Bounds the copies of mapped pages: see PageBaselines. By default an eighth of the machine's memory.
   std::optional<uint64_t> mapping_memory_bytes;
+  bool can_hold_leases = true;  // ServeLiveMount sets it from the pool's options.
 };
 
 // Resolves `options.directory_path`, and refuses a block volume.

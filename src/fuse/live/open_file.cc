@@ -83,6 +83,7 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
+  state_.page_write_errors.erase(handle);
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
   if (!has_handles()) client_.ForgetLocks(inode());
   RetainState();
@@ -187,6 +188,25 @@ Status OpenFile::CheckAllHandles() const {
   return state_.failed_handles.empty() ? Status{} : CheckHandle(*state_.failed_handles.begin());
 }
 
+void OpenFile::RecordPageWriteError(ErrorCode error) {
+  for (const auto& [handle, is_writable] : state_.handles) {
+    if (is_writable) state_.page_write_errors.try_emplace(handle, error);
+  }
+  RetainState();
+}
+
+Status OpenFile::CheckPageWrites(uint64_t handle) const {
+  const auto found = state_.page_write_errors.find(handle);
+  if (found == state_.page_write_errors.end()) return {};
+  const bool is_out_of_space = found->second == ErrorCode::kNoSpace || found->second == ErrorCode::kQuotaExceeded;
+  return MakeError(is_out_of_space ? found->second : ErrorCode::kIoError,
+                   "mapped pages of inode {} could not be saved: {}", inode(), GetErrorName(found->second));
+}
+
+void OpenFile::ForgetPageWriteError(uint64_t handle) {
+  if (state_.page_write_errors.erase(handle) > 0) RetainState();
+}
+
 void OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle) {
   if (!state_.is_unfinished) return;
   if (state_.writers.RecordClose(inspector_, thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
@@ -235,7 +255,10 @@ Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool
   co_await BeginChange(thread_id);
   const Result<MutationResult> result =
       co_await (may_buffer ? client_.WriteBuffered(write, std::move(data)) : client_.Write(write, std::move(data)));
-  if (result.ok()) RecordResult(*result);
+  if (result.ok()) {
+    RecordResult(*result);
+    write_end_offset_ = result->range.offset + result->range.length;
+  }
   co_return result.status();
 }
 

@@ -60,6 +60,8 @@ class OpenFile {
   Task<> UnchargeIfNameless();
 
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
+  // Of the last successful Write. The volume chooses it for an append.
+  uint64_t write_end_offset() const { return write_end_offset_; }
   // As in VolumeClient.
   Task<Status> Flush() { return client_.Flush(inode()); }
 
@@ -69,6 +71,14 @@ class OpenFile {
   Status CheckHandle(uint64_t handle) const;
   // The same for the page cache, which all handles share.
   Status CheckAllHandles() const;
+
+  // Call it when the write-back of mapped pages has failed. The kernel reports that to `fsync` and `msync` once per
+  // handle, but to `close` only if no other process has closed or read the file first.
+  void RecordPageWriteError(ErrorCode error);
+  // For a FLUSH, which any holder of the descriptor may send, so the error stays.
+  Status CheckPageWrites(uint64_t handle) const;
+  // For an FSYNC, which the kernel sends only once it has reported the error.
+  void ForgetPageWriteError(uint64_t handle);
 
   void MarkPageCached() { is_page_cached_ = true; }
   // Whether the kernel may have pages of the file, as for a mapping.
@@ -104,6 +114,7 @@ class OpenFile {
 
     static constexpr size_t kBaseFieldCount = 6;
     std::set<uint64_t> failed_handles;
+    std::map<uint64_t, ErrorCode> page_write_errors;  // By handle.
   };
 
   // Call it after each change of `state_`.
@@ -124,6 +135,7 @@ class OpenFile {
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool is_page_cached_ = false;
   bool is_nameless_ = false;
+  uint64_t write_end_offset_ = 0;
   UnclosedWriters unclosed_writers_{inspector_};
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
   std::optional<UnfinishedCause> provisional_failure_;

@@ -11,7 +11,6 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxClosedFileCount = 16 * 1024;
-constexpr Duration kPollInterval = 500ms;
 // The time for the kernel to repeat a refused read, and for a truncation by this host to end. A read that comes later
 // is refused again.
 constexpr Duration kReadRetryTimeout = 100ms;
@@ -20,6 +19,11 @@ constexpr Duration kTruncationTimeout = 5s;
 constexpr Duration kTruncationDropTimeout = 100ms;
 // The kernel ignores every GETATTR while this host changes the size.
 constexpr int kMaxProbeCount = 3;
+// The same for ProbeSize, whose GETATTR only a request that was already in progress can overtake.
+constexpr int kMaxSizeProbeCount = 8;
+// A probe occupies a worker thread, and a page read for which it waits may need another.
+constexpr size_t kMaxParallelProbeCount = 16;
+constexpr int kMaxDropRepetitionCount = 3;
 // Further ranges are merged into one.
 constexpr size_t kMaxOutgrownRangeCount = 256;
 
@@ -64,14 +68,26 @@ struct PageCache::File : KernelInode {
   bool HasHandleWithFlags(Predicate predicate) const {
     return std::ranges::any_of(handle_flags, [&](const auto& entry) { return predicate(entry.second); });
   }
-  // A host's own writes change the version too, and must not keep dropping the pages of its mappings.
-  bool NeedsPagePolling() const {
-    return started_read_count > 0 && !(has_local_writes && HasHandleWithFlags(IsWritable));
+  bool IsOutdated(const Attributes& other) const {
+    return attributes && attributes->content_version > other.content_version;
   }
-  // A copy or an asynchronous O_DIRECT read at the kernel's size returns 0 without a request.
-  bool NeedsSizePolling() const {
-    return is_copy_source ||
-           HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
+  // Whether the file has been truncated since it had `other`.
+  bool HasOutdatedSize(const Attributes& other) const { return IsOutdated(other) && attributes->size < other.size; }
+  // After RestoreHandle, `size.max_bytes` is no bound until the kernel has been given a size.
+  uint64_t GetMaxSize() const {
+    return size.max_bytes < kMaxFileBytes ? size.max_bytes : std::max(retained_sizes.max_bytes, size.bytes);
+  }
+  // Call it after each change of `size`, `min_size` or `outgrown_sizes`.
+  void RetainSizes() {
+    RetainedSizes sizes{inode, min_size, GetMaxSize()};
+    for (const ByteRange& range : outgrown_sizes) sizes.min_bytes = std::min(sizes.min_bytes, range.offset);
+    if (std::exchange(retained_sizes, sizes) != sizes && HasHandleWithFlags(IsWritable)) record.Store(sizes);
+  }
+  void RecordSmallerOffer(uint64_t smaller_size) {
+    size.RecordOffer(smaller_size);
+    min_size = std::min(min_size, smaller_size);
+    needs_probe = true;
+    RetainSizes();
   }
   Task<> WaitForSplices(CallerInspector& inspector) const {
     if (HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_WRONLY; })) {
@@ -81,6 +97,7 @@ struct PageCache::File : KernelInode {
   void RecordShortRead(uint64_t end_offset) {
     ++short_read_count;
     min_size = std::min(min_size, end_offset);
+    RetainSizes();
   }
   void RecordOutgrownSizes(uint64_t end_size) {
     if (end_size <= min_size || !HasHandleWithFlags(IsWritable)) return;
@@ -104,9 +121,18 @@ struct PageCache::File : KernelInode {
   // The lowest end of the short reads that were accepted below the kernel's size or `next_size`, since a drop began.
   uint64_t lowered_size = UINT64_MAX;
   bool was_readable = false;
-  bool is_copy_source = false;
-  bool has_local_writes = false;
-  bool has_failed_write = false;  // Since CheckTruncation has last refused.
+  // A page can be locked only once the kernel has a handle. Read-ahead needs no read access.
+  bool was_opened = false;
+  bool needs_probe = false;        // The file has shrunk since ProbeSize has last succeeded.
+  bool holds_short_reads = false;  // From the last drop before a write's growth until its reply.
+  size_t running_write_count = 0;
+  bool has_parallel_writes = false;  // Since `running_write_count` was 0.
+  // The offset or size of the last hidden call that was refused, once the kernel has been given the file's size.
+  std::optional<uint64_t> refused_write_offset;
+  std::optional<uint64_t> refused_truncation_size;
+  uint64_t preallocated_bytes = 0;
+  RetainedSizes retained_sizes;
+  RetainedRecord record;
   // No cached page is older.
   Version page_version;
   // No page from here on is cached or being read.
@@ -120,15 +146,24 @@ struct PageCache::File : KernelInode {
   Semaphore mutex{1};
   TimePoint retry_deadline = TimePoint::min();  // For the repetition of a refused read.
   std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
-  std::vector<ByteRange> outgrown_sizes;        // As in IsOutgrownSize.
-  std::multiset<uint64_t> probe_sizes;          // For which LowerKernelSize waits.
+  std::vector<ByteRange> outgrown_sizes;        // The kernel's earlier sizes since the last write.
+  std::multiset<uint64_t> probe_sizes;          // For which LowerKernelSize or ProbeSize waits.
 };
 
-PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes)
+PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory,
+                     CurrencyChecker is_content_current)
     : kernel_(kernel),
       nodes_(nodes),
       fetch_attributes_(std::move(fetch_attributes)),
-      closed_files_(kMaxClosedFileCount) {}
+      memory_(memory),
+      is_content_current_(std::move(is_content_current)),
+      probe_slots_(kMaxParallelProbeCount),
+      closed_files_(kMaxClosedFileCount) {
+  for (RetainedRecord& record : TakeInheritedRecords(memory, RecordKind::kKernelSize)) {
+    const InodeId inode = record.Load<RetainedSizes>().inode;
+    inherited_sizes_[inode] = std::move(record);
+  }
+}
 
 PageCache::~PageCache() = default;
 
@@ -142,14 +177,14 @@ std::optional<Attributes> PageCache::FindLastAttributes(InodeId inode) const {
   return file ? file->attributes : std::nullopt;
 }
 
-bool PageCache::IsOutgrownSize(InodeId inode, uint64_t size) const {
-  const auto file = FindFile(inode);
-  return file && ContainsOffset(file->outgrown_sizes, size);
-}
-
 bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
   const auto file = FindFile(inode);
-  return !file || (size >= file->min_size && size <= file->size.max_bytes);
+  return !file || (size >= file->min_size && size <= file->GetMaxSize()) || ContainsOffset(file->outgrown_sizes, size);
+}
+
+bool PageCache::HasParallelWrites(InodeId inode) const {
+  const auto file = FindFile(inode);
+  return file && file->has_parallel_writes;
 }
 
 std::shared_ptr<PageCache::File> PageCache::FindOrAddFile(const Attributes& attributes) {
@@ -158,21 +193,27 @@ std::shared_ptr<PageCache::File> PageCache::FindOrAddFile(const Attributes& attr
   file = std::make_shared<File>(FindOrAddClosedFile(attributes), attributes.inode, nodes_.GetNode(attributes.inode));
   file->min_size = std::min(file->size.bytes, attributes.size);
   file->page_version = attributes.content_version;
+  file->record = RetainedRecord(memory_, RecordKind::kKernelSize);
   return file;
 }
 
 void PageCache::AddHandle(File& file, uint64_t handle, int flags) {
   file.handle_flags[handle] = flags;
-  if ((flags & O_DIRECT) != 0) StartPolling();
+  file.RetainSizes();
+  if (IsWritable(flags)) file.record.Store(file.retained_sizes);
 }
 
 void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) {
   const auto file = FindOrAddFile({.inode = inode});
-  AddHandle(*file, handle, is_writable ? O_RDWR : O_RDONLY);
-  file->size.may_be_smaller = file->was_readable = true;
+  if (auto inherited = inherited_sizes_.extract(inode)) {
+    file->record = std::move(inherited.mapped());
+    file->retained_sizes = file->record.Load<RetainedSizes>();
+    file->min_size = file->retained_sizes.min_bytes;
+  }
+  file->size.may_be_smaller = file->was_readable = file->was_opened = file->needs_probe = true;
   file->size.max_bytes = file->data_end_offset = file->page_end_offset = kMaxFileBytes;
   file->started_read_count = file->finished_read_count = file->short_read_count = 1;
-  StartPolling();
+  AddHandle(*file, handle, is_writable ? O_RDWR : O_RDONLY);
 }
 
 void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
@@ -204,7 +245,8 @@ void PageCache::KernelInode::WatchReplyWithSize(uint64_t reply_size) {
 
 Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
   KernelInode& inode = FindOrAddClosedFile(attributes);
-  if (inode.data_end_offset > attributes.size) {
+  if (inode.data_end_offset > attributes.size ||
+      (attributes.size > inode.size.bytes && size_changes_.contains(attributes.inode))) {
     // The file counts as open during the notification, so that other replies wait for it.
     const auto file = FindOrAddFile(attributes);
     const absl::Cleanup forget = [&] { notification_waits_.Spawn(ForgetFile(file)); };
@@ -215,11 +257,98 @@ Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
   if (inode.has_had_other_size) inode.WatchReplyWithSize(attributes.size);
 }
 
-Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
+Task<> PageCache::PrepareReply(Attributes attributes) {
   if (!S_ISREG(attributes.mode)) co_return;
   const auto file = FindFile(attributes.inode);
-  co_await (file ? Synchronize(file, attributes, is_for_seek ? Purpose::kSeekReply : Purpose::kReply)
-                 : PrepareReplyOfClosedFile(attributes));
+  co_await (file ? Synchronize(file, attributes, Purpose::kReply) : PrepareReplyOfClosedFile(attributes));
+}
+
+// Any reply or notification that has overtaken this reply makes the kernel ignore it. So the kernel gets the size
+// first.
+Task<Status> PageCache::PrepareSeekReply(Attributes& attributes, pid_t thread_id) {
+  const auto file = FindFile(attributes.inode);
+  if (!file) co_return Status{};
+  std::string link;
+  if (attributes.size < file->size.max_bytes) {
+    link = co_await kernel_.FindInodeLink(file->node, thread_id);
+    if (link.empty() && !co_await kernel_.RefreshInode(file->node, link)) {
+      // Only the reply can lower the size, so nothing else may touch the attributes until it has been applied.
+      const Semaphore::Permit permit = co_await LockFile(*file);
+      file->RecordSmallerOffer(attributes.size);
+      file->size.may_be_smaller = true;
+      file->replies.AddCurrentReply({.zeroed_offset = attributes.size, .is_short_read = true});
+      co_return Status{};
+    }
+  }
+  co_await Synchronize(file, attributes, Purpose::kPageRefresh);
+  if (file->size.bytes == attributes.size && !file->size.may_be_smaller && !file->size.MayBeLarger()) {
+    co_return Status{};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await SetKernelSize(file, link, /*has_inode_lock=*/true));
+  if (!file->size.MayBeLarger()) co_return Status{};
+  co_return MakeError(ErrorCode::kIoError, "the kernel has not taken the size {} of inode {}", attributes.size,
+                      attributes.inode);
+}
+
+Task<Result<Attributes>> PageCache::SetKernelSize(std::shared_ptr<File> file, std::string link, bool has_inode_lock) {
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  if (!has_inode_lock) {
+    co_await file->replies.WaitForSizeChanges(IsLocalChange, kernel_.runtime().Now() + kTruncationDropTimeout);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await fetch_attributes_(file->inode));
+  if (FindFile(file->inode) != file || (!has_inode_lock && size_changes_.contains(file->inode))) co_return attributes;
+  if (!file->IsOutdated(attributes)) file->attributes = attributes;
+  if (attributes.size < file->size.bytes) file->RecordSmallerOffer(attributes.size);
+  co_await DropPagesAndRaiseSize(*file, attributes, HasOutdatedPages(*file, attributes), /*is_binding=*/false);
+  if (file->size.MayBeLarger() && co_await ProbeSize(*file, std::move(link))) {
+    file->needs_probe = false;
+    // Otherwise a write that has been answered may still raise the size.
+    if (has_inode_lock || (!file->HasHandleWithFlags(IsWritable) && !size_changes_.contains(file->inode) &&
+                           !file->replies.HasReply(IsLocalChange, ReplyStage::kApplied))) {
+      file->size.max_bytes = file->size.bytes;
+    }
+  }
+  // A short read may have lowered it further.
+  if (file->size.may_be_smaller && !file->size.MayBeLarger()) co_await RaiseSize(*file, file->size.bytes);
+  file->RetainSizes();
+  attributes.size = file->size.bytes;
+  co_return attributes;
+}
+
+// Afterwards the kernel ignores every earlier reply, whether or not it has taken the probe's.
+Task<bool> PageCache::ProbeSize(File& file, std::string link) {
+  const Semaphore::Permit permit = co_await probe_slots_.Acquire();
+  const auto probe_size = file.probe_sizes.insert(file.size.bytes);
+  const absl::Cleanup finish = [&] { file.probe_sizes.erase(probe_size); };
+  for (int count = 0; count < kMaxSizeProbeCount; ++count) {
+    const std::optional<InodeStatus> status = co_await kernel_.RefreshInode(file.node, link);
+    if (!status) {
+      // The descriptor of `link` may have been closed.
+      if (std::exchange(link, {}).empty()) co_return false;
+    } else if (status->size <= file.size.bytes) {
+      file.size.may_be_smaller = status->size < file.size.bytes;
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<> PageCache::RefreshFile(Attributes attributes) {
+  const auto file = FindFile(attributes.inode);
+  if (!file) co_return;
+  co_await Synchronize(file, attributes, Purpose::kPageRefresh);
+  if (!file->needs_probe || !file->size.MayBeLarger()) co_return;
+  std::ignore = co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false);
+}
+
+Task<bool> PageCache::WaitForSizeChange(Attributes attributes) {
+  const auto may_have_larger_size = [&] {
+    const auto file = FindFile(attributes.inode);
+    return (file ? *file : FindOrAddClosedFile(attributes)).size.max_bytes > attributes.size;
+  };
+  if (!size_changes_.contains(attributes.inode) || !may_have_larger_size()) co_return false;
+  while (size_changes_.contains(attributes.inode)) co_await size_change_ended_.Wait();
+  co_return true;
 }
 
 // The reply repeats the size that the kernel already has, and no short read or growth may pass it.
@@ -275,7 +404,8 @@ Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int fl
   const auto file = FindOrAddFile(attributes);
   AddHandle(*file, handle, flags);
   file->replies.RecordRequest(thread_id);
-  co_await Synchronize(file, attributes, Purpose::kPageRefresh, /*is_binding=*/(flags & O_CREAT) != 0);
+  co_await Synchronize(file, attributes, Purpose::kOpenReply, /*is_binding=*/(flags & O_CREAT) != 0);
+  file->was_opened = true;
   file->was_readable |= (flags & O_ACCMODE) != O_WRONLY;
   // Pages may remain from before the first handle. A read shows that an open has dropped them.
   co_return file->started_read_count > 0;
@@ -291,52 +421,55 @@ Task<Semaphore::Permit> PageCache::LockFile(File& file) {
   }
 }
 
+bool PageCache::HasOutdatedPages(const File& file, const Attributes& attributes) const {
+  return file.page_version < attributes.content_version && !(is_content_current_ && is_content_current_(file.inode));
+}
+
 Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding) {
-  const bool is_for_reply = purpose == Purpose::kReply || purpose == Purpose::kSeekReply;
+  const bool is_for_reply = purpose == Purpose::kReply;
   const bool has_new_permissions = file->attributes && !HasSamePermissions(*file->attributes, attributes);
-  const auto is_outdated = [&] {
-    return file->attributes && file->attributes->content_version > attributes.content_version;
-  };
   // RecordExactSize has run, and reads may be waiting for the reply.
-  if (purpose != Purpose::kSizeRefresh && file->replies.HasCurrentReply()) co_return;
-  if (!is_outdated()) file->attributes = attributes;
+  if ((is_for_reply || purpose == Purpose::kOpenReply) && file->replies.HasCurrentReply()) co_return;
+  if (!file->IsOutdated(attributes)) file->attributes = attributes;
 
   const Semaphore::Permit permit = co_await LockFile(*file);
   if (FindFile(file->inode) != file) {  // It has been closed meanwhile.
     if (is_for_reply) co_await PrepareReply(attributes);
     co_return;
   }
-  // No notification may make the kernel ignore a reply by which it checks permissions, or which lowers its size for a
-  // seek. Cached pages take precedence over permissions, whose checks the mount repeats.
-  if ((is_for_reply && has_new_permissions && file->page_end_offset == 0) ||
-      (purpose == Purpose::kSeekReply && attributes.size < file->size.max_bytes)) {
-    file->size.RecordOffer(attributes.size);
+  // No notification may make the kernel ignore a reply by which it checks permissions. Cached pages take precedence
+  // over permissions, whose checks the mount repeats.
+  if (is_for_reply && has_new_permissions && file->page_end_offset == 0) {
+    file->RecordSmallerOffer(attributes.size);
     file->size.may_be_smaller = true;
-    file->min_size = std::min(file->min_size, attributes.size);
     co_return file->WatchReplyWithSize(attributes.size);
   }
+  const bool drops_pages = purpose != Purpose::kSizeRefresh && HasOutdatedPages(*file, attributes);
   // A newer reply has overtaken this one, or this host has truncated or written the file.
-  if ((is_outdated() && file->attributes->size < attributes.size) ||
+  if (file->HasOutdatedSize(attributes) ||
       (attributes.size < file->size.bytes && !co_await RecordSmallerSize(*file, attributes.size))) {
     kernel_.InvalidateAttributes(file->node);
-    if (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version) {
-      co_await DropPages(*file, {});
-    }
+    if (drops_pages) co_await DropPages(*file, {});
     co_return;
   }
-  const bool has_grown =
-      attributes.size > file->size.bytes || (attributes.size == file->size.bytes && file->size.may_be_smaller);
-  if (has_grown || (file->size.MayBeLarger() && file->data_end_offset > attributes.size) ||
-      (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version)) {
-    const uint64_t size = co_await DropPages(*file, {}, attributes.size, is_binding);
-    if (std::exchange(attributes.size, size) != size) kernel_.InvalidateAttributes(file->node);
-    file->page_version = std::max(file->page_version, attributes.content_version);
-  }
-  if (has_grown) {
-    co_await RaiseSize(*file, attributes.size);
-  } else if (is_for_reply && file->size.MayBeLarger()) {
+  if (!co_await DropPagesAndRaiseSize(*file, attributes, drops_pages, is_binding) && is_for_reply &&
+      file->size.MayBeLarger()) {
     file->WatchReplyWithSize(attributes.size);
   }
+}
+
+Task<bool> PageCache::DropPagesAndRaiseSize(File& file, Attributes& attributes, bool drops_pages, bool is_binding) {
+  const bool has_grown =
+      attributes.size > file.size.bytes || (attributes.size == file.size.bytes && file.size.may_be_smaller);
+  if (has_grown || drops_pages || (file.size.MayBeLarger() && file.data_end_offset > attributes.size)) {
+    uint64_t size = co_await DropPages(file, {}, attributes.size, is_binding);
+    // The drop of a dirty page waits for the reply to this host's truncation.
+    if (!is_binding && file.HasOutdatedSize(attributes)) size = std::min(size, file.attributes->size);
+    if (std::exchange(attributes.size, size) != size) kernel_.InvalidateAttributes(file.node);
+    file.page_version = std::max(file.page_version, attributes.content_version);
+  }
+  if (has_grown) co_await RaiseSize(file, attributes.size);
+  co_return has_grown;
 }
 
 // Only a reply or a short read can lower the kernel's size, and it may ignore either. Returns false if `size` is
@@ -345,32 +478,35 @@ Task<bool> PageCache::RecordSmallerSize(File& file, uint64_t size) {
   const uint64_t old_size = file.size.bytes;
   const Result<Attributes> current = co_await fetch_attributes_(file.inode);
   if (!current.ok() || current->size >= old_size) co_return false;
-  file.size.RecordOffer(size);
-  file.min_size = std::min(file.min_size, size);
+  file.RecordSmallerOffer(size);
   co_return true;
 }
 
 Task<> PageCache::RaiseSize(File& file, uint64_t size) {
-  // After RestoreHandle, the first size says nothing about a growth.
-  const bool is_known = file.size.bytes > 0 || file.size.max_bytes < kMaxFileBytes;
-  const uint64_t end_of_old_sizes = std::min(file.size.max_bytes + 1, size);
+  const uint64_t end_of_old_sizes = std::min(file.GetMaxSize() + 1, size);
   file.size.RecordOffer(size);
   file.size.may_be_smaller = true;
   file.raised_size = size;
+  file.RetainSizes();
   const absl::Cleanup finish = [&] { file.raised_size = 0; };
-  if (size > 0) co_await kernel_.RaiseCachedSize(file.node, size, /*may_have_pages=*/file.was_readable);
+  if (size > 0) co_await kernel_.RaiseCachedSize(file.node, size, /*may_have_pages=*/file.was_opened);
   file.size.may_be_smaller = file.size.bytes != size;
-  if (is_known) file.RecordOutgrownSizes(end_of_old_sizes);
+  file.RecordOutgrownSizes(end_of_old_sizes);
   file.min_size = file.size.bytes;
+  file.RetainSizes();
 }
 
 // The kernel locks a page before it sends the read, so the invalidation also covers the reads in progress.
-Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size, bool is_binding) {
+Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size, bool is_binding,
+                                    int repetition_count) {
   const uint64_t read_count = file.started_read_count;
   const uint64_t short_read_count = file.short_read_count;
   file.lowered_size = UINT64_MAX;
   file.next_size = next_size;
-  const absl::Cleanup finish = [&] { file.next_size = 0; };
+  const absl::Cleanup finish = [&] {
+    file.next_size = 0;
+    file.holds_short_reads = false;
+  };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
   if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
     co_await kernel_.InvalidateContent(file.node, range);
@@ -391,17 +527,23 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
     co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
+    file.holds_short_reads = is_binding;
     co_await file.WaitForSplices(kernel_.inspector());
+    file.holds_short_reads = false;
     file.retired_short_read_count = short_read_count;
   }
   // A page fault cannot be refused, so it may have left another padded page.
   if (next_size <= file.lowered_size) co_return next_size;
-  // After a truncation every fault does that, so a growth to the outdated size would never finish.
+  // After a truncation every fault does that, so a growth to the outdated size would never finish. One that is binding
+  // goes ahead, and the refresh for that truncation lowers the size again.
+  const Result<Attributes> current = co_await fetch_attributes_(file.inode);
+  const uint64_t current_size = current.ok() ? current->size : file.lowered_size;
   if (!is_binding) {
-    const Result<Attributes> current = co_await fetch_attributes_(file.inode);
-    if (current.ok()) next_size = std::min(next_size, current->size);
+    next_size = std::min(next_size, current_size);
+  } else if (current_size < next_size && ++repetition_count > kMaxDropRepetitionCount) {
+    co_return next_size;
   }
-  co_return co_await DropPages(file, {.offset = file.min_size}, next_size, is_binding);
+  co_return co_await DropPages(file, {.offset = file.min_size}, next_size, is_binding, repetition_count);
 }
 
 Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferList>> read) {
@@ -412,7 +554,6 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   ++file->started_read_count;
   const absl::Cleanup finish = [&] { ++file->finished_read_count; };
   file->page_end_offset = std::max(file->page_end_offset, range.offset + range.length);
-  StartPolling();
   const uint64_t next_size = file->next_size;
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
   const uint64_t end_offset = range.offset + data.size();
@@ -422,6 +563,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
     co_await file->replies.WaitForSizeChanges(MakeZeroingFilter(end_offset));
   }
   if (data.size() == range.length) co_return data;
+  while (file->holds_short_reads) co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
   file->RecordShortRead(end_offset);
   if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
   file->RecordShortRead(end_offset);  // A growth during the wait has reset the first record.
@@ -518,19 +660,18 @@ Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
 Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   const ByteRange range = part.range;
   const auto file = FindFile(part.inode);
-  const uint64_t finished_read_count = file ? file->finished_read_count : 0;
-  bool has_failed = true;
+  if (!file) co_return co_await change;
+  file->has_parallel_writes = ++file->running_write_count > 1;
   const absl::Cleanup finish = [&] {
-    if (!file) return;
+    --file->running_write_count;
     // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
     file->outgrown_sizes.clear();
-    file->has_failed_write |= has_failed;
+    file->RetainSizes();
   };
   ROWAN_CO_RETURN_IF_ERROR(co_await change);
-  has_failed = false;
-  // The kernel drops the range before the write, if it allows shared mappings, but may have read it again since.
-  if (file && file->page_end_offset > range.offset && file->min_size > range.offset &&
-      (file->started_read_count > finished_read_count || !kernel_.kernel_features().AllowsSharedMappings())) {
+  file->refused_write_offset.reset();
+  // The kernel may have read the range again since it has dropped it, and older kernels do not drop it at all.
+  if (file->page_end_offset > range.offset && file->min_size > range.offset) {
     const Semaphore::Permit permit = co_await LockFile(*file);
     co_await DropPages(*file, range);
   }
@@ -551,6 +692,7 @@ Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thr
   if (end_offset <= file->size.bytes) co_return;
   file->size.RecordOffer(end_offset);
   file->size.extending_thread_id = thread_id;
+  file->RetainSizes();
 }
 
 void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
@@ -560,16 +702,48 @@ void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
   file->size.may_be_smaller = false;
 }
 
-Task<Status> PageCache::CheckTruncation(InodeId inode, uint64_t size, pid_t thread_id) {
+Task<Status> PageCache::RefuseAmbiguousWrite(CallPart part) {
+  const auto file = FindFile(part.inode);
+  if (!file) co_return Status{};
+  const std::string link = co_await kernel_.FindInodeLink(file->node, part.thread_id);
+  ROWAN_CO_RETURN_IF_ERROR(co_await SetKernelSize(file, link, /*has_inode_lock=*/true));
+  // If the kernel's size cannot be lowered, every repetition would be refused.
+  const bool is_repetition = std::exchange(file->refused_write_offset, part.range.offset) == part.range.offset;
+  co_return is_repetition && file->size.MayBeLarger() ? Status{} : MakeError(ErrorCode::kInterrupted);
+}
+
+Task<Result<std::optional<Attributes>>> PageCache::CheckTruncation(InodeId inode, uint64_t size, pid_t thread_id) {
+  const std::optional<Attributes> commits;
   const auto file = FindFile(inode);
-  if (!file || (!MayBeKernelSize(inode, size) && !IsOutgrownSize(inode, size))) co_return Status{};
-  const SystemCall call = co_await kernel_.inspector().FindSystemCall(thread_id, WaitingRequest::kOther);
-  if (call.kind == CallKind::kTruncate) co_return Status{};
-  // The write may also have failed without a request to this process, as for EFAULT.
-  ROWAN_CO_RETURN_IF_ERROR(co_await RefreshSize(inode));
-  file->outgrown_sizes.clear();
-  const bool may_remove_data = std::exchange(file->has_failed_write, false) || file->min_size > size;
-  co_return may_remove_data ? MakeError(ErrorCode::kInterrupted) : Status{};
+  if (!file || !MayBeKernelSize(inode, size)) co_return commits;
+  CallerInspector& inspector = kernel_.inspector();
+  if ((co_await inspector.FindSystemCall(thread_id, WaitingRequest::kOther)).kind == CallKind::kTruncate) {
+    co_return commits;
+  }
+  const RequestOrigin origin = co_await inspector.FindRequestOrigin(thread_id);
+  if (origin.is_of_write) co_return MakeError(ErrorCode::kInterrupted);
+  if (origin.is_of_truncation) co_return commits;
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes current, co_await fetch_attributes_(inode));
+  if (current.size == size) co_return std::optional(current);
+  // The kernel has been given a smaller size since the refusal, so its own request would have that.
+  if (std::exchange(file->refused_truncation_size, std::nullopt) == size && size > current.size) co_return commits;
+  const Future<bool> raised;
+  notification_waits_.Spawn(RefreshAfterTruncation(file, size, raised));
+  TaskGroup wait;
+  wait.Spawn([](Future<bool> future) -> Task<> { co_await future.Get(); }(raised));
+  co_await JoinWithTimeout(kernel_.runtime(), wait, kTruncationDropTimeout);
+  if (raised.is_set()) file->outgrown_sizes.clear();
+  co_return MakeError(ErrorCode::kInterrupted);
+}
+
+// Until the refusal of the truncation to `size`, the kernel neither lowers its size nor writes a dirty page.
+Task<> PageCache::RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised) {
+  std::ignore = co_await RefreshSize(file->inode);
+  raised.Set(true);
+  if (size <= file->size.bytes) co_return;
+  while (size_changes_.contains(file->inode)) co_await size_change_ended_.Wait();
+  std::ignore = co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false);
+  file->refused_truncation_size = size;
 }
 
 Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
@@ -606,38 +780,20 @@ void PageCache::RecordExactSize(const Attributes& attributes) {
   file->min_size = attributes.size;
   file->retry_deadline = TimePoint::min();
   file->refused_ranges.clear();
+  file->preallocated_bytes = std::min(file->preallocated_bytes, attributes.size);
+  file->RetainSizes();
 }
 
-void PageCache::RecordLocalWrite(InodeId inode) {
-  if (const auto file = FindFile(inode)) file->has_local_writes = true;
+void PageCache::RecordAllocation(InodeId inode, uint64_t length, bool punches_hole) {
+  const auto file = FindFile(inode);
+  if (!file) return;
+  uint64_t& bytes = file->preallocated_bytes;
+  bytes = punches_hole ? bytes - std::min(bytes, length) : std::max(bytes, length);
 }
 
-void PageCache::RecordCopySource(InodeId inode) {
-  if (const auto file = FindFile(inode)) file->is_copy_source = true;
-  StartPolling();
-}
-
-void PageCache::StartPolling() {
-  if (polling_.size() == 0) polling_.Spawn(PollFiles());
-}
-
-// It costs no message for a leased file.
-Task<> PageCache::PollFiles() {
-  for (bool has_polled_files = true; has_polled_files;) {
-    co_await kernel_.runtime().Sleep(kPollInterval);
-    std::vector<std::shared_ptr<File>> files;
-    for (const auto& [inode, file] : open_files_) {
-      if (file->NeedsPagePolling() || file->NeedsSizePolling()) files.push_back(file);
-    }
-    for (const auto& file : files) {
-      const Result<Attributes> attributes = co_await fetch_attributes_(file->inode);
-      if (attributes.ok() && FindFile(file->inode) == file) {
-        co_await Synchronize(file, *attributes,
-                             file->NeedsPagePolling() ? Purpose::kPageRefresh : Purpose::kSizeRefresh);
-      }
-    }
-    has_polled_files = !open_files_.empty();
-  }
+uint64_t PageCache::GetPreallocatedBytes(InodeId inode) const {
+  const auto file = FindFile(inode);
+  return file ? file->preallocated_bytes : 0;
 }
 
 }  // namespace rowan

@@ -10,12 +10,15 @@
 // reference. So such a page is dropped first, too.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 #include <memory>
 #include <set>
 
 #include "base/buffer.h"
 #include "base/lru_cache.h"
+#include "client/retained_memory.h"
 #include "fuse/live/node_map.h"
 #include "fuse/page_cache/pending_replies.h"
 #include "runtime/synchronization.h"
@@ -26,19 +29,26 @@ class PageCache {
  public:
   using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
 
-  PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes);
+  // As InodeWatcher::IsContentCurrent: a new version of such a file has only this host's changes.
+  using CurrencyChecker = std::function<bool(InodeId)>;
+
+  PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory = nullptr,
+            CurrencyChecker is_content_current = nullptr);
   ~PageCache();
 
-  // Call it before any reply that has `attributes`. With `is_for_seek`, the caller gets the kernel's size instead of
-  // the reply's.
-  Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
+  // Call it before any reply that has `attributes`.
+  Task<> PrepareReply(Attributes attributes);
+  // The same for the GETATTR of SEEK_END, whose caller gets the kernel's size instead of the reply's.
+  Task<Status> PrepareSeekReply(Attributes& attributes, pid_t thread_id);
   // The same for SETATTR and LINK, whose size no notification makes the kernel ignore.
   Task<> PrepareBindingReply(Attributes& attributes);
   // The same for a GETATTR of Kernel::RefreshInode. While a short read waits for a lower size, it sets that size.
   Task<> PrepareRefreshReply(Attributes& attributes);
+  // Gives the kernel the size of `attributes`, and drops the pages that are older.
+  Task<> RefreshFile(Attributes attributes);
   // Raises the kernel's size if the file has grown.
   Task<Status> RefreshSize(InodeId inode);
-  // The same for a LOOKUP whose size may be stale. The kernel asks again for a `stat` or an open.
+  // As PrepareReply, for a LOOKUP whose size may be stale. The kernel asks again for a `stat` or an open.
   // Returns the attributes for the reply.
   Task<Attributes> PreparePartialReply(Attributes attributes);
   // Call it before the reply that opens `handle` with `flags`. Returns whether the kernel may keep its pages.
@@ -49,7 +59,7 @@ class PageCache {
 
   // Runs `read` for the pages of `part`. kInterrupted makes the kernel repeat it.
   Task<Result<BufferList>> ReadPages(CallPart part, Task<Result<BufferList>> read);
-  // Call it before the reply to a direct read whose data ends at `end_offset`.
+  // Call it before the reply to a direct read or an append whose data ends at `end_offset`.
   Task<> PrepareReadReply(InodeId inode, uint64_t end_offset);
   // Runs `change`, after whose success the kernel extends its size to the end of `part`.
   Task<Status> RunWrite(CallPart part, Task<Status> change);
@@ -58,24 +68,36 @@ class PageCache {
   // For a request that shows that the thread's last write has returned. The kernel then needs no notification of its
   // size.
   void RecordWriterReturn(InodeId inode, pid_t thread_id);
-  // Call it before a truncation through a handle. kInterrupted if it may be the kernel's own, which follows a failed
-  // asynchronous write, and would remove other hosts' appends. A hidden ftruncate succeeds when it is repeated.
-  Task<Status> CheckTruncation(InodeId inode, uint64_t size, pid_t thread_id);
+  // For a hidden write that may have RWF_APPEND, and whose offset is not the end of the file. kInterrupted, after which
+  // the kernel has the file's size for the repetition.
+  Task<Status> RefuseAmbiguousWrite(CallPart part);
+  // Call it before a truncation through a handle, which may be the kernel's own: after a failed asynchronous write, it
+  // truncates the file to its cached size. Such a request never commits. It gets kInterrupted, or the result has the
+  // attributes of a file that has `size` already. A hidden ftruncate succeeds when it is repeated.
+  Task<Result<std::optional<Attributes>>> CheckTruncation(InodeId inode, uint64_t size, pid_t thread_id);
+  // Keep the result while a request of this host may change the size. The kernel meanwhile takes no size from a reply.
+  auto BeginSizeChange(InodeId inode) {
+    return absl::MakeCleanup([this, position = size_changes_.insert(inode)] {
+      size_changes_.erase(position);
+      size_change_ended_.NotifyAll();
+    });
+  }
+  // Waits while such a request keeps `stat` from showing the size of `attributes`. Returns whether it has waited.
+  Task<bool> WaitForSizeChange(Attributes attributes);
   // Call it before a truncation to `size`. Short reads then wait for the reply.
   Task<> PrepareTruncation(InodeId inode, uint64_t size);
   // For O_TRUNC and the reply to SETATTR, whose size the kernel takes unconditionally.
   void RecordExactSize(const Attributes& attributes);
-  // Call it before a write. Other hosts' writes then drop no pages without a request, while the file is writable.
-  void RecordLocalWrite(InodeId inode);
-  // From now until its close, the kernel's size of the file follows other hosts' appends.
-  void RecordCopySource(InodeId inode);
+  // For `fallocate`, which allocates nothing. Programs check its effect in `st_blocks` before they close the file.
+  void RecordAllocation(InodeId inode, uint64_t length, bool punches_hole);
+  uint64_t GetPreallocatedBytes(InodeId inode) const;
 
   // The newest attributes that the kernel has been told of an open file. Empty after RestoreHandle.
   std::optional<Attributes> FindLastAttributes(InodeId inode) const;
-  // Whether the kernel's size may have been `size` since the last write, and has been raised for a larger file.
-  bool IsOutgrownSize(InodeId inode, uint64_t size) const;
-  // False only if the kernel's size of an open file is certain to differ from `size`.
+  // False only if the kernel's size of an open file is certain to have differed from `size` since the last write.
   bool MayBeKernelSize(InodeId inode, uint64_t size) const;
+  // Whether the kernel has sent writes of the file in parallel, as for the parts of one large asynchronous call.
+  bool HasParallelWrites(InodeId inode) const;
 
  private:
   struct File;
@@ -104,7 +126,15 @@ class PageCache {
     uint64_t data_end_offset = 0;
     bool has_had_other_size = false;
   };
-  enum class Purpose : uint8_t { kReply, kSeekReply, kSizeRefresh, kPageRefresh };
+  // What a successor needs for MayBeKernelSize.
+  struct RetainedSizes {
+    bool operator==(const RetainedSizes&) const = default;
+
+    InodeId inode;
+    uint64_t min_bytes = 0;
+    uint64_t max_bytes = kMaxFileBytes;
+  };
+  enum class Purpose : uint8_t { kReply, kOpenReply, kSizeRefresh, kPageRefresh };
 
   std::shared_ptr<File> FindFile(InodeId inode) const;
   std::shared_ptr<File> FindOrAddFile(const Attributes& attributes);
@@ -112,29 +142,42 @@ class PageCache {
   Task<> ForgetFile(std::shared_ptr<File> file);
   KernelInode& FindOrAddClosedFile(const Attributes& attributes);
   Task<> PrepareReplyOfClosedFile(Attributes attributes);
-  // For kPageRefresh, pages go whenever the content has changed, and otherwise only if the size has.
+  // For kSizeRefresh, pages go only if the size has changed, and otherwise also if they may be outdated.
   Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding = false);
+  // Gives the kernel the file's current size, also if that is smaller, and returns the current attributes. With
+  // `has_inode_lock`, the current request keeps this host from changing the size.
+  Task<Result<Attributes>> SetKernelSize(std::shared_ptr<File> file, std::string link, bool has_inode_lock);
+  Task<> RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised);
   Task<Semaphore::Permit> LockFile(File& file);
-  // These three require LockFile.
+  bool HasOutdatedPages(const File& file, const Attributes& attributes) const;
+  // These five require LockFile.
   Task<bool> RecordSmallerSize(File& file, uint64_t size);
+  // Returns whether it has raised the size. It lowers that of `attributes` if a truncation interferes.
+  Task<bool> DropPagesAndRaiseSize(File& file, Attributes& attributes, bool drops_pages, bool is_binding);
+  // Returns whether the kernel's size is at most that of `file`.
+  Task<bool> ProbeSize(File& file, std::string link);
   Task<> RaiseSize(File& file, uint64_t size);
   // Returns the size to which the kernel's may be raised. Unless `next_size` `is_binding`, that is the file's current
   // size if a truncation interferes.
-  Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true);
+  Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true,
+                           int repetition_count = 0);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   // Returns false if the kernel's size is known to exceed `size` still.
   Task<bool> LowerKernelSize(File& file, pid_t thread_id, uint64_t size);
   Task<> RunProbe(uint64_t node, std::string link, Future<bool> finished);
-  void StartPolling();
-  Task<> PollFiles();
 
   Kernel& kernel_;
   const NodeMap nodes_;
   AttributeFetcher fetch_attributes_;
+  RetainedMemory* const memory_;
+  CurrencyChecker is_content_current_;
+  std::map<InodeId, RetainedRecord> inherited_sizes_;  // Until RestoreHandle.
   std::map<InodeId, std::shared_ptr<File>> open_files_;
+  std::multiset<InodeId> size_changes_;
+  WaitQueue size_change_ended_;
+  Semaphore probe_slots_;
   LruCache<InodeId, KernelInode> closed_files_;
   TaskGroup notification_waits_;
-  TaskGroup polling_;
 };
 
 }  // namespace rowan

@@ -5,7 +5,9 @@ hosts apply each call too. This file adds the rules that the reference cannot gi
 A call that the quota refuses is not applied to the reference, so any effect of it is a difference.
 """
 
+import contextlib
 import errno
+import math
 import re
 import stat
 import time
@@ -18,6 +20,8 @@ from mount_model.hosts import ROOT, CallError, format_value
 MAX_EXPLICIT_TIME = 10**18
 CLOCK_REALTIME_COARSE = 5
 ACL_NAMES = ("system.posix_acl_access", "system.posix_acl_default")
+# A chown that takes this long may have stopped waiting for the other host, which then has this long to catch up.
+SLOW_CHOWN_SECONDS, CATCH_UP_SECONDS = 0.4, 2
 
 
 def wait_for_clock_tick():
@@ -46,6 +50,15 @@ class Model:
         self._observed_times = {}
         # By reference inode: the bytes that an open file has gained since it lost its last name.
         self._unlinked_growth = {}
+        # Until then, a host may have missed a chown.
+        self._stale_owner_end_time = 0
+
+    @contextlib.contextmanager
+    def allow_stale_owners(self):
+        """For the time in which a host is stopped, restarted or cut off, and so cannot watch its open files."""
+        self._stale_owner_end_time = math.inf
+        yield
+        self._stale_owner_end_time = time.monotonic() + CATCH_UP_SECONDS
 
     def read_tree(self):
         return self._reference.read_tree(".")
@@ -63,11 +76,16 @@ class Model:
     def check_call(self, host, name, *arguments, user_id=ROOT):
         """Makes the call on the mount and on the reference. Returns the reference's result."""
         target = arguments[0]
+        start_time = time.monotonic()
         actual = host.call_mount(name, *arguments, user_id=user_id)
-        has_lookup = isinstance(target, str) and not re.fullmatch(r"@\d+", target)
-        # docs/permissions.md: the kernel refuses a new owner without a request. The mount updates the owner of an open
-        # file by itself, and that of a bind mount at the next stat.
-        if not has_lookup and actual == CallError(errno.EPERM):
+        if name == "chown" and (end_time := time.monotonic()) >= start_time + SLOW_CHOWN_SECONDS:
+            self._stale_owner_end_time = max(self._stale_owner_end_time, end_time + CATCH_UP_SECONDS)
+        is_bind_mount = isinstance(target, str) and re.fullmatch(r"@\d+", target)
+        is_descriptor = not isinstance(target, str)
+        may_have_stale_owner = is_bind_mount or (is_descriptor and start_time < self._stale_owner_end_time)
+        # docs/permissions.md: the kernel refuses a new owner without a request. A mount that has missed the chown of an
+        # open file updates its owner by itself, and that of a bind mount at the next stat.
+        if may_have_stale_owner and actual == CallError(errno.EPERM):
             if host.call_reference("stat", target).user_id == user_id:
                 if isinstance(target, str):
                     self.check_call(host, "stat", target)

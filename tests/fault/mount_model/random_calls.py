@@ -459,7 +459,8 @@ class RandomCalls:
     def _change_link(self):
         host = self._draw_host()
         self._testbed.limit_link(host, self._random.choice((2, 10, 50)))
-        self._run_steps(PHASE_STEP_COUNT)
+        with self._model.allow_stale_owners():
+            self._run_steps(PHASE_STEP_COUNT)
         self._testbed.limit_link(host, 1000)
 
     def _create_snapshot(self):
@@ -488,7 +489,8 @@ class RandomCalls:
         host = self._draw_host()
         self._save_buffered_changes(host)
         unbuffered_steps = (self._inspect_file, self._read_data, self._link_file, self._change_xattr, self._change_acl)
-        with self._testbed.kill_server_in_background(host, self._random.uniform(0, 0.05)):
+        delay_seconds = self._random.uniform(0, 0.05)
+        with self._model.allow_stale_owners(), self._testbed.kill_server_in_background(host, delay_seconds):
             if not host.uses_write_back:
                 self._run_steps(20)
             for step in self._random.choices(unbuffered_steps, k=20):
@@ -496,7 +498,8 @@ class RandomCalls:
 
     def _replace_server(self):
         host = self._draw_host()
-        with self._testbed.run_in_background(f"the takeover of host {host.index}", host.client.start):
+        with self._model.allow_stale_owners(), \
+                self._testbed.run_in_background(f"the takeover of host {host.index}", host.client.start):
             self._run_steps(PHASE_STEP_COUNT)
 
     def _pause_server(self):
@@ -504,7 +507,7 @@ class RandomCalls:
         self._save_buffered_changes(host)
         self._raise_quotas()
         self._running_hosts = [self._testbed.get_other_host(host)]
-        with host.pause_server():
+        with self._model.allow_stale_owners(), host.pause_server():
             self._run_steps(20)
         self._running_hosts = list(self._testbed.hosts)
 

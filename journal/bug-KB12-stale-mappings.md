@@ -1,0 +1,24 @@
+# Mappings were stale after a write had returned
+
+Known before this round; an independent model-run test reproduced it: for 0.5 s, and without a bound beside a local writer.
+
+The mount polled, and skipped files that it had written, because it could not tell its own versions from others'.
+
+| Option | Outcome |
+|---|---|
+| Drop pages before acknowledging a revocation | Reasoned. The commit follows, so a fault in between reads the old data again. |
+| Keep the size of an unleased file huge | Reasoned. It breaks SIGBUS, appends and splices. |
+| A second lease that is revoked after the commit | Built: `WatchTable`, `InodeWatcher`. |
+
+The writer's reply waits until each watcher has watched the inode again and updated its kernel. A session's own commits revoke
+nothing from it, so a new version under an unbroken watch is the host's own. A quiet file needs only its ordinary lease, whose
+revocation is acknowledged once a watch is held. A watched file gets no write lease, because a buffered write would notify nobody.
+
+Costs: a write waits for the slowest host that has the file open for reading, and makes each of them validate once. An open for
+reading and writing costs a validation. Without watches, polling now also drops pages after the host's own writes.
+
+Still open: a load from a present page sends no request and pages have no expiry, so a stopped or cut-off mount stays stale. The
+expected failure is in `test_mount_kernel_limits.py`.
+
+Tests: `test_mapping_has_a_write_that_has_returned_on_another_host` and `test_mapping_follows_another_host_beside_a_local_writer`
+in `test_mount_kernel_state.py`.

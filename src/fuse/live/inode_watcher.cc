@@ -1,0 +1,308 @@
+#include "fuse/live/inode_watcher.h"
+
+#include <fcntl.h>
+
+#include "lease/lease_keys.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kSweepInterval = 400ms;
+// Acknowledgements are ordered, so a slow refresh must not hold back the others for long.
+constexpr Duration kRefreshTimeout = 500ms;
+constexpr size_t kMaxRefreshCount = 256;
+constexpr Duration kMinRetryDelay = 1ms;
+// A grant is refused if it has crossed a revocation, and also until the first renewal of this host's leases.
+constexpr Duration kMaxRefreshRetryDelay = 4ms;
+constexpr Duration kMaxOpenRetryDelay = 128ms;
+constexpr Duration kOpenRetryPause = 5s;
+
+bool HasSamePermissions(const Attributes& left, const Attributes& right) {
+  return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
+}
+
+// Whether `attributes` lack no change that preceded the grant of `cover`.
+bool IncludesCover(const Attributes& attributes, const Attributes& cover, InodeWatcher::Usage usage) {
+  return (!IsPartial(cover) && cover.content_version <= attributes.content_version) ||
+         (!usage.is_readable && HasSamePermissions(cover, attributes));
+}
+
+}  // namespace
+
+InodeWatcher::Usage InodeWatcher::Usage::FromOpenFlags(int flags) {
+  return {.is_readable = (flags & O_ACCMODE) != O_WRONLY, .is_writable = (flags & O_ACCMODE) != O_RDONLY};
+}
+
+InodeWatcher::Usage InodeWatcher::OpenInode::GetUsage() const {
+  Usage total;
+  for (const auto& [handle, usage] : handles) {
+    total = {total.is_readable || usage.is_readable, total.is_writable || usage.is_writable};
+  }
+  return total;
+}
+
+InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel)
+    : runtime_(runtime),
+      client_(client),
+      uses_leases_(uses_leases),
+      update_kernel_(std::move(update_kernel)),
+      session_(client.session()),
+      refresh_slots_(kMaxRefreshCount) {}
+
+void InodeWatcher::Start() {
+  is_running_ = true;
+  for (const auto& [id, inode] : inodes_) RequestRefresh(inode);
+  sweep_.Spawn(SweepInodes());
+}
+
+void InodeWatcher::Stop() {
+  is_running_ = false;
+  sweep_.Cancel();
+  refreshes_.Cancel();
+  for (const auto& [id, inode] : inodes_) MarkUncovered(*inode);
+}
+
+bool InodeWatcher::CanWatch() const {
+  return is_running_ && uses_leases_ && client_.feature_version() >= kFeatureVersion4;
+}
+
+WatchInodeQuery InodeWatcher::MakeWatchQuery(InodeId inode, bool includes_content) const {
+  return {inode, session_, includes_content};
+}
+
+bool InodeWatcher::HoldsWatch(InodeId inode, bool includes_content) {
+  return client_.reader().FindLeasedAttributes(MakeWatchQuery(inode, includes_content)).has_value();
+}
+
+std::optional<Attributes> InodeWatcher::FindCover(InodeId inode, Usage usage) {
+  ViewReader& reader = client_.reader();
+  std::optional<LeasedAttributes> cover = reader.FindLeasedAttributes(MakeWatchQuery(inode, true));
+  // This host's writes end a lease. Only a watch proves that a new version has no other host's change.
+  if (!cover && !(usage.is_readable && usage.is_writable && CanWatch())) {
+    cover = reader.FindLeasedAttributes(GetAttributesQuery{inode});
+  }
+  if (!cover && !usage.is_readable) cover = reader.FindLeasedAttributes(MakeWatchQuery(inode, false));
+  if (!cover && !usage.is_readable) {
+    cover = reader.FindLeasedAttributes(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+  }
+  return cover ? std::optional(cover->attributes) : std::nullopt;
+}
+
+Task<Result<Attributes>> InodeWatcher::AcquireWatch(InodeId inode, Usage usage, Duration max_retry_delay) {
+  for (Duration delay = kMinRetryDelay;; delay *= 2) {
+    // The reader would answer the query of a watch that is held from its cache, and that answer is not fresh.
+    if (HoldsWatch(inode, usage.is_readable)) co_return co_await client_.reader().RunQuery(GetAttributesQuery{inode});
+    Result<Attributes> attributes = co_await client_.reader().RunQuery(MakeWatchQuery(inode, usage.is_readable));
+    if (!attributes.ok() || HoldsWatch(inode, usage.is_readable) || delay > max_retry_delay) co_return attributes;
+    co_await runtime_.Sleep(delay);
+  }
+}
+
+Task<Attributes> InodeWatcher::PrepareOpen(Attributes attributes, Usage usage) {
+  const InodeId inode = attributes.inode;
+  // Under this host's write lease, another host's change waits for a recall, which the refresh of AddHandle precedes.
+  if (!CanWatch() || (attributes.write_lease_holder && !usage.is_readable)) co_return attributes;
+  if (const auto found = inodes_.find(inode); found != inodes_.end()) {
+    const Usage old_usage = found->second->GetUsage();
+    usage = {usage.is_readable || old_usage.is_readable, usage.is_writable || old_usage.is_writable};
+  }
+  const std::optional<Attributes> cover = FindCover(inode, usage);
+  if (cover && IncludesCover(attributes, *cover, usage)) co_return attributes;
+  const bool retries = runtime_.Now() >= next_retry_time_;
+  const Result<Attributes> current =
+      co_await AcquireWatch(inode, usage, retries ? kMaxOpenRetryDelay : Duration::zero());
+  if (retries && !FindCover(inode, usage)) next_retry_time_ = runtime_.Now() + kOpenRetryPause;
+  co_return current.ok() && HasSamePermissions(*current, attributes) ? *current : attributes;
+}
+
+void InodeWatcher::AddHandle(InodeId id, uint64_t handle, Usage usage, const Attributes& attributes) {
+  SharedInode& inode = inodes_[id];
+  if (!inode) {
+    inode = std::make_shared<OpenInode>(id);
+    inodes_by_key_[GetContentKey(client_.volume().id, id)] = inode;
+    inodes_by_key_[GetPermissionsKey(client_.volume().id, id)] = inode;
+  }
+  const bool was_readable = inode->GetUsage().is_readable;
+  inode->handles[handle] = usage;
+  usage = inode->GetUsage();
+  const std::optional<Attributes> cover = is_running_ ? FindCover(id, usage) : std::nullopt;
+  if (cover && inode->is_covered && was_readable == usage.is_readable) return;
+  if (cover && inode->handles.size() == 1 && IncludesCover(attributes, *cover, usage)) {
+    inode->is_covered = true;
+  } else if (cover || CanWatch()) {
+    RequestRefresh(inode);
+  } else {
+    MarkUncovered(*inode);
+  }
+}
+
+void InodeWatcher::RemoveHandle(InodeId id, uint64_t handle) {
+  const auto found = inodes_.find(id);
+  if (found == inodes_.end()) return;
+  OpenInode& inode = *found->second;
+  inode.handles.erase(handle);
+  if (!inode.handles.empty()) return;
+  inode.changed.NotifyAll();
+  uncovered_inodes_.erase(id);
+  inodes_by_key_.erase(GetContentKey(client_.volume().id, id));
+  inodes_by_key_.erase(GetPermissionsKey(client_.volume().id, id));
+  inodes_.erase(found);
+}
+
+bool InodeWatcher::IsContentCurrent(InodeId id) {
+  const auto found = inodes_.find(id);
+  return found != inodes_.end() && found->second->is_covered && found->second->GetUsage().is_readable &&
+         HoldsWatch(id, /*includes_content=*/true);
+}
+
+bool InodeWatcher::MayHaveOutdatedContent(InodeId id) {
+  const auto found = inodes_.find(id);
+  return found != inodes_.end() && found->second->GetUsage().is_readable && !IsContentCurrent(id);
+}
+
+InodeWatcher::SharedInode InodeWatcher::FindUncoveredInode(LeaseKey key) {
+  if (const auto watched = inodes_by_key_.find(GetWatchKey(key, session_)); watched != inodes_by_key_.end()) {
+    return watched->second;
+  }
+  // The revocation of a lease precedes its change, so any other cover suffices.
+  const auto leased = inodes_by_key_.find(key);
+  if (leased == inodes_by_key_.end()) return nullptr;
+  const SharedInode& inode = leased->second;
+  return inode->is_covered && FindCover(inode->inode, inode->GetUsage()) ? nullptr : inode;
+}
+
+// The lease is still held here, so ReplaceReturnedLeases decides whether it was needed.
+bool InodeWatcher::TryDrop(LeaseKey key) {
+  const auto found = inodes_by_key_.find(key);
+  if (found != inodes_by_key_.end() && !HoldsWatch(found->second->inode, /*includes_content=*/true)) {
+    returned_inodes_.push_back(found->second);
+  }
+  return true;
+}
+
+Task<> InodeWatcher::ReplaceReturnedLeases(InodeId removed_inode) {
+  if (returned_inodes_.empty()) co_return;
+  std::vector<SharedInode> inodes = std::exchange(returned_inodes_, {});
+  std::erase_if(inodes, [&](const SharedInode& inode) {
+    if (inode->handles.empty() || !inode->is_covered) return true;
+    const std::optional<Attributes> cover = FindCover(inode->inode, inode->GetUsage());
+    // A lease that has come with the result may follow another host's write.
+    if (cover && !inode->GetUsage().is_readable) return true;
+    MarkUncovered(*inode);
+    return (!cover && !CanWatch()) || (inode->inode == removed_inode && !inode->GetUsage().is_readable);
+  });
+  co_await RefreshInodes(inodes);
+}
+
+// Not a coroutine: the inodes stop being covered before this returns.
+Task<> InodeWatcher::Drop(std::vector<LeaseKey> keys) {
+  std::vector<SharedInode> inodes;
+  if (std::ranges::count(keys, kAllLeaseKeys) > 0) {
+    for (const auto& [id, inode] : inodes_) inodes.push_back(inode);
+  } else {
+    for (const LeaseKey key : keys) {
+      if (SharedInode inode = FindUncoveredInode(key)) inodes.push_back(std::move(inode));
+    }
+  }
+  // Without a watch, the change follows this acknowledgement at an unknown time.
+  for (const SharedInode& inode : inodes) inode->poll_interval = kMinRetryDelay;
+  return RefreshInodes(inodes);
+}
+
+void InodeWatcher::MarkUncovered(OpenInode& inode) {
+  inode.is_covered = false;
+  if (!inode.handles.empty()) uncovered_inodes_.insert(inode.inode);
+}
+
+void InodeWatcher::RequestRefresh(const SharedInode& inode) {
+  MarkUncovered(*inode);
+  if (!is_running_) return;
+  ++inode->request_count;
+  inode->changed.NotifyAll();
+  if (!std::exchange(inode->is_refreshing, true)) refreshes_.Spawn(RunRefreshes(inode));
+}
+
+Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes) {
+  std::vector<std::pair<SharedInode, uint64_t>> requests;
+  for (const SharedInode& inode : inodes) {
+    RequestRefresh(inode);
+    if (CanWatch()) requests.emplace_back(inode, inode->request_count);
+  }
+  return WaitForRefreshes(std::move(requests));
+}
+
+Task<> InodeWatcher::WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_t>> requests) {
+  const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
+  for (const auto& [inode, request_count] : requests) {
+    while (inode->satisfied_request_count < request_count && !inode->handles.empty()) {
+      if (!co_await WaitUntil(runtime_, inode->changed, deadline)) co_return;
+    }
+  }
+}
+
+Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
+  while (!inode->handles.empty()) {
+    const uint64_t request_count = inode->request_count;
+    const bool is_covered = co_await Refresh(*inode);
+    inode->satisfied_request_count = request_count;
+    inode->changed.NotifyAll();
+    if (inode->request_count != request_count || inode->handles.empty()) continue;
+    if (is_covered) {
+      inode->is_covered = true;
+      uncovered_inodes_.erase(inode->inode);
+    }
+    if (is_covered || inode->poll_interval >= kSweepInterval) break;
+    const Duration interval = std::exchange(inode->poll_interval, 2 * inode->poll_interval);
+    co_await WaitUntil(runtime_, inode->changed, runtime_.Now() + interval);
+  }
+  inode->poll_interval = Duration::max();
+  inode->is_refreshing = false;
+}
+
+Task<bool> InodeWatcher::Refresh(OpenInode& inode) {
+  const Semaphore::Permit permit = co_await refresh_slots_.Acquire();
+  if (inode.handles.empty()) co_return false;
+  const Usage usage = inode.GetUsage();
+  ViewReader& reader = client_.reader();
+  const GetAttributesQuery query{inode.inode, /*is_for_traversal=*/!usage.is_readable};
+  std::optional<Attributes> attributes;
+  if (NeedsWatch(inode.inode, usage)) {
+    const Result<Attributes> answer = co_await AcquireWatch(inode.inode, usage, kMaxRefreshRetryDelay);
+    if (answer.ok()) attributes = *answer;
+  } else if (usage.is_readable) {
+    const Result<Attributes> answer = co_await reader.RunQuery(query);
+    if (answer.ok()) attributes = *answer;
+  } else {
+    attributes = co_await reader.PeekAttributes(query);
+  }
+  if (!attributes || inode.handles.empty()) co_return false;
+  const std::optional<Attributes> cover = FindCover(inode.inode, usage);
+  co_await update_kernel_(*attributes, usage.is_readable);
+  // A mutation of this host may have returned the lease meanwhile.
+  co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);
+}
+
+Task<> InodeWatcher::SweepInodes() {
+  while (true) {
+    co_await runtime_.Sleep(kSweepInterval);
+    if (std::exchange(session_, client_.session()) != session_) {
+      for (const auto& [id, inode] : inodes_) RequestRefresh(inode);
+    }
+    // Those of mutations that have failed, or that no handler has sent.
+    if (!returned_inodes_.empty()) refreshes_.Spawn(ReplaceReturnedLeases());
+    // All leases expire together, so one inode that is still covered stands for the rest. Checking it keeps the
+    // renewals running, and refreshing the others makes this host find another gateway.
+    for (size_t count = 0; count < std::min(inodes_.size(), kMaxRefreshCount); ++count) {
+      const auto next = inodes_.upper_bound(last_checked_inode_);
+      OpenInode& inode = *(next != inodes_.end() ? next : inodes_.begin())->second;
+      last_checked_inode_ = inode.inode;
+      if (inode.is_covered && FindCover(inode.inode, inode.GetUsage())) break;
+      MarkUncovered(inode);
+    }
+    for (const InodeId id : uncovered_inodes_) {
+      if (const SharedInode& inode = inodes_.at(id); !inode->is_refreshing) RequestRefresh(inode);
+    }
+  }
+}
+
+}  // namespace rowan

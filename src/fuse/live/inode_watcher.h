@@ -1,0 +1,108 @@
+// Keeps the kernel's copy of each open inode current without any request. The kernel uses its own size and pages for
+// mappings, splices, copies and asynchronous reads, and its own owner for fchmod and the like.
+//
+// An inode is *covered* while the kernel is up to date and this host holds a lease or a watch (WatchInodeQuery) that
+// precedes any other host's change. A revocation is acknowledged only after a *refresh*, which acquires a watch and
+// updates the kernel. So another host's change returns only once the kernel has it. An inode that cannot be covered,
+// as without leases or before feature version 4, is polled.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+
+#include "client/volume_client.h"
+
+namespace rowan {
+
+class InodeWatcher final : public ExternalCache {
+ public:
+  // What the kernel may use of an inode without a request.
+  struct Usage {
+    static Usage FromOpenFlags(int flags);
+
+    bool is_readable = false;  // Its size and pages, and not only its permissions.
+    bool is_writable = false;
+  };
+  // Gives the kernel the permissions of `attributes`, and with `includes_content` also the size and current pages.
+  using KernelUpdater = std::function<Task<>(Attributes attributes, bool includes_content)>;
+
+  InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel);
+
+  // Nothing is refreshed before Start or after Stop.
+  void Start();
+  void Stop();
+
+  // Whether an open would have to acquire a watch.
+  bool NeedsWatch(InodeId inode, Usage usage) { return CanWatch() && !FindCover(inode, usage); }
+  // Returns fresh attributes, also if no watch is granted. It retries at growing delays of up to `max_retry_delay`.
+  Task<Result<Attributes>> AcquireWatch(InodeId inode, Usage usage, Duration max_retry_delay = {});
+  // Call it before AddHandle. Returns `attributes`, or newer ones with the same permissions.
+  Task<Attributes> PrepareOpen(Attributes attributes, Usage usage);
+  // The kernel has `attributes`, or is being given them. A default value means that its copy is unknown.
+  void AddHandle(InodeId inode, uint64_t handle, Usage usage, const Attributes& attributes = {});
+  void RemoveHandle(InodeId inode, uint64_t handle);
+  // Call it after this host's mutation, which may have returned the lease that covered an inode. No path leads to
+  // `removed_inode`, so its permissions can wait for the sweep.
+  Task<> ReplaceReturnedLeases(InodeId removed_inode = {});
+
+  // Whether the kernel has every change of the content that has returned on another host.
+  bool IsContentCurrent(InodeId inode);
+  // The opposite, but false if no handle can use the kernel's size or pages.
+  bool MayHaveOutdatedContent(InodeId inode);
+
+  bool TryDrop(LeaseKey key) override;
+  Task<> Drop(std::vector<LeaseKey> keys) override;
+
+ private:
+  struct OpenInode {
+    Usage GetUsage() const;
+
+    InodeId inode;
+    std::map<uint64_t, Usage> handles;
+    bool is_covered = false;
+    bool is_refreshing = false;
+    // A refresh satisfies the requests that preceded its start.
+    uint64_t request_count = 0;
+    uint64_t satisfied_request_count = 0;
+    Duration poll_interval = Duration::max();  // While it is shorter than that of the sweep.
+    WaitQueue changed;
+  };
+  using SharedInode = std::shared_ptr<OpenInode>;
+
+  bool CanWatch() const;
+  WatchInodeQuery MakeWatchQuery(InodeId inode, bool includes_content) const;
+  bool HoldsWatch(InodeId inode, bool includes_content);
+  // The attributes as of the grant of a lease or watch that suffices for `usage`.
+  std::optional<Attributes> FindCover(InodeId inode, Usage usage);
+  // Returns the inode that has lost its cover with `key`, or null.
+  SharedInode FindUncoveredInode(LeaseKey key);
+  void MarkUncovered(OpenInode& inode);
+  void RequestRefresh(const SharedInode& inode);
+  Task<> WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_t>> requests);
+  Task<> RefreshInodes(const std::vector<SharedInode>& inodes);
+  Task<> RunRefreshes(SharedInode inode);
+  // Returns whether the inode is covered, unless a revocation has arrived meanwhile.
+  Task<bool> Refresh(OpenInode& inode);
+  Task<> SweepInodes();
+
+  Runtime& runtime_;
+  VolumeClient& client_;
+  const bool uses_leases_;
+  KernelUpdater update_kernel_;
+  bool is_running_ = false;
+  SessionId session_;  // Of the watches.
+  // Until then, an open does not wait for a watch.
+  TimePoint next_retry_time_ = TimePoint::min();
+  std::map<InodeId, SharedInode> inodes_;
+  absl::flat_hash_map<LeaseKey, SharedInode> inodes_by_key_;  // By content key and by permissions key.
+  std::set<InodeId> uncovered_inodes_;
+  std::vector<SharedInode> returned_inodes_;
+  InodeId last_checked_inode_;
+  Semaphore refresh_slots_;
+  TaskGroup refreshes_;
+  TaskGroup sweep_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,485 @@
+"""Calls that the kernel answers from its own size, pages or owner of a live file act on the current ones."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from mount_support import MIB, acquire_leases, expect_errno, requires_root, run, start_python
+from test_mount_page_cache import INTERFERENCE_SCRIPT, PAGE, append_bytes, count_resident_pages, read_with_sendfile
+from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+LIBC.mmap.restype = ctypes.c_void_p
+MS_SYNC = 4
+ROUND_COUNT = 20
+USER_ID = 1234
+# Such a mount cannot watch its open files, like any mount of a cluster below feature version 4.
+with_and_without_leases = pytest.mark.parametrize("options", [[], ["--no-leases"]], ids=["leases", "no-leases"])
+
+
+@pytest.fixture
+def options():
+    return []
+
+
+@pytest.fixture
+def clients(shots_cluster, options):
+    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", *options) for index in range(2)]
+
+
+@pytest.fixture
+def paths(clients):
+    """One file, on the local and on the remote host."""
+    return [client.path / "file" for client in clients]
+
+
+@contextlib.contextmanager
+def map_beyond_end(file, length):
+    """Unlike Python's mmap, this neither checks the size nor duplicates the descriptor."""
+    address = ctypes.c_void_p(LIBC.mmap(None, ctypes.c_size_t(length), mmap.PROT_READ | mmap.PROT_WRITE,
+                                        mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)))
+    try:
+        yield (ctypes.c_char * length).from_address(address.value)
+    finally:
+        LIBC.munmap(address, ctypes.c_size_t(length))
+
+
+@contextlib.contextmanager
+def act_as_user():
+    os.seteuid(USER_ID)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+
+
+@contextlib.contextmanager
+def pause_gateways(cluster):
+    for name in cluster.list_nodes("gateway"):
+        cluster.pause_node(name)
+    try:
+        yield
+    finally:
+        for name in cluster.list_nodes("gateway"):
+            cluster.resume_node(name)
+
+
+def assert_rounds_are_fresh(is_round_fresh):
+    """A writer stops waiting for a mount that gets no CPU time for 0.5 s, so a few rounds may be stale."""
+    results = [is_round_fresh(index) for index in range(ROUND_COUNT)]
+    assert results.count(False) <= ROUND_COUNT // 5, results
+
+
+def write_with_repetition(write_buffers, file, data):
+    while (result := write_buffers(file.fileno(), [bytearray(data)])) != len(data):
+        assert result == -errno.EINTR
+
+
+def create_unreadable_buffer():
+    buffer = mmap.mmap(-1, PAGE)
+    assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(buffer)), ctypes.c_size_t(PAGE), 0) == 0
+    return buffer
+
+
+def is_waiting_for_mount(task_directory):
+    return any(name in (task_directory / "wchan").read_text() for name in ("request_wait_answer", "fuse"))
+
+
+@pytest.mark.old_kernel
+def test_seek_to_end_is_current_beside_stat(paths):
+    paths[1].write_bytes(b"x" * MIB)
+    with open(paths[0], "wb", 0, opener=lambda path, _: os.open(path, os.O_WRONLY)) as local, \
+            open(paths[1], "ab", 0) as remote, start_python(INTERFERENCE_SCRIPT, paths[0], "fstat"), \
+            subprocess.Popen(["sh", "-c", 'while stat "$0"; do :; done', paths[0]], stdout=subprocess.DEVNULL,
+                             stderr=subprocess.DEVNULL):
+        try:
+            for index in range(300):
+                size = 1 + index * 997 % 20000
+                remote.truncate(size)
+                assert local.seek(0, os.SEEK_END) == size
+        finally:
+            paths[1].unlink()
+
+
+def test_seek_to_end_is_current_after_a_takeover(clients):
+    names = [f"file-{index}" for index in range(ROUND_COUNT)]
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            (clients[1].path / name).write_bytes(b"x" * 5000)
+        files = [stack.enter_context(open(clients[0].path / name, "r+b", 0)) for name in names]
+        clients[0].start()
+        for name, file in zip(names, files):
+            os.truncate(clients[1].path / name, 10)
+            assert file.seek(0, os.SEEK_END) == 10
+
+
+@with_and_without_leases
+def test_seek_to_a_smaller_end_does_not_zero_a_page_in_a_pipe(paths):
+    paths[1].write_bytes(b"x" * 3000)
+    pipe_output, pipe_input = os.pipe()
+    with open(paths[0], "rb", 0) as file, open(pipe_output, "rb", 0) as pipe, open(pipe_input, "wb"):
+        assert os.splice(file.fileno(), pipe_input, PAGE) == 3000
+        os.truncate(paths[1], 1000)
+        assert file.seek(0, os.SEEK_END) == 1000
+        assert pipe.read(PAGE) == b"x" * 3000
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"]])
+def test_mapping_has_a_write_that_has_returned_on_another_host(paths):
+    paths[1].write_bytes(bytes(PAGE))
+    with open(paths[0], "rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping, \
+            open(paths[1], "r+b", 0) as remote:
+        def is_round_fresh(index):
+            assert mapping[1] == 0
+            os.pwrite(remote.fileno(), bytes([index + 1]), 0)
+            return mapping[0] == index + 1
+
+        acquire_leases(paths[0].stat)
+        assert_rounds_are_fresh(is_round_fresh)
+
+
+@with_and_without_leases
+def test_mapping_follows_another_host_beside_a_local_writer(paths):
+    with open(paths[0], "w+b", 0) as file:
+        file.write(b"old")
+        with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"old"
+            with open(paths[1], "r+b") as remote:
+                remote.write(b"new")
+            wait_until(lambda: mapping[:] == b"new", "the mapping shows the new content", 15)
+
+
+@pytest.mark.old_kernel
+def test_calls_at_the_end_have_an_append_that_has_returned_on_another_host(paths):
+    read_buffers = create_asynchronous_call()
+    with open(paths[0].with_name("copy"), "wb") as copy:
+        readers = {"asynchronous": (0, lambda file: read_buffers(file.fileno(), [bytearray(PAGE)])),
+                   "direct": (os.O_DIRECT, lambda file: read_buffers(file.fileno(), [mmap.mmap(-1, PAGE)])),
+                   "copy": (0, lambda file: os.copy_file_range(file.fileno(), copy.fileno(), PAGE)),
+                   "sendfile": (0, lambda file: len(read_with_sendfile(file)))}
+        for name, (flags, read_file) in readers.items():
+            def is_round_fresh(index):
+                local, remote = (path.with_name(f"{name}-{index}") for path in paths)
+                remote.touch()
+                with open(os.open(local, os.O_RDONLY | flags), "rb", 0) as file:
+                    append_bytes(remote, b"record")
+                    return read_file(file) == 6
+
+            assert_rounds_are_fresh(is_round_fresh)
+
+
+def test_position_after_an_append_follows_another_host(paths):
+    with open(paths[0], "a+b", 0) as file:
+        def is_round_fresh(index):
+            append_bytes(paths[1], b"remote")
+            file.write(b"mine")
+            return file.tell() == 10 * (index + 1)
+
+        assert_rounds_are_fresh(is_round_fresh)
+
+
+@requires_root
+@pytest.mark.parametrize("options", [[], ["--write-back"]])
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_WRONLY, os.O_DIRECTORY], ids=["reader", "writer", "directory"])
+def test_new_owner_can_change_the_mode_through_an_earlier_descriptor(paths, flags):
+    def is_round_fresh(index):
+        local, remote = (path.with_name(f"{index}") for path in paths)
+        remote.mkdir() if flags == os.O_DIRECTORY else remote.touch()
+        descriptor = os.open(local, flags)
+        os.chown(remote, USER_ID, USER_ID)
+        with contextlib.ExitStack() as stack, act_as_user(), contextlib.suppress(PermissionError):
+            stack.callback(os.close, descriptor)
+            os.fchmod(descriptor, 0o700)
+            return True
+        return False
+
+    assert_rounds_are_fresh(is_round_fresh)
+
+
+@with_and_without_leases
+def test_stat_refreshes_a_mapping_whose_modification_time_was_restored(paths):
+    with open(paths[0], "w+b", 0) as file:
+        file.write(b"o")
+        with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            status = paths[0].stat()
+            assert mapping[:] == b"o"
+            with open(paths[1], "r+b", 0) as remote:
+                remote.write(b"n")
+            os.utime(paths[1], ns=(status.st_atime_ns, status.st_mtime_ns))
+            paths[0].stat()
+            assert mapping[:] == b"n"
+
+
+def test_own_changes_and_stat_drop_no_pages(paths):
+    with open(paths[0], "w+b", 0) as file:
+        file.truncate(64 * PAGE)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            def keeps_pages(index):
+                mapping[:] = bytes([index + 1]) * len(mapping)
+                mapping.flush()
+                paths[0].stat()
+                return count_resident_pages(mapping) == 64
+
+            assert_rounds_are_fresh(keeps_pages)
+
+
+@with_and_without_leases
+def test_dirty_mapping_does_not_delay_the_refresh_of_another_file(clients, paths):
+    with open(clients[0].path / "frame", "w+b", 0) as frame_file:
+        frame_file.truncate(64 * MIB)
+        paths[1].write_bytes(b"old")
+        with mmap.mmap(frame_file.fileno(), 0) as frame, open(paths[0], "rb") as file, \
+                mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"old"
+            for offset in range(len(frame) - PAGE, -1, -PAGE):
+                frame[offset] = 1
+            # This makes the kernel write the frame's pages one by one, which takes a minute.
+            os.chmod(clients[1].path / "frame", 0o600)
+            with open(paths[1], "r+b") as remote:
+                remote.write(b"new")
+            wait_until(lambda: mapping[:] == b"new", "the mapping shows the new content", 15)
+            frame.flush()
+
+
+def test_revert_refreshes_many_mappings(shots_cluster, clients):
+    names = [f"file-{index}" for index in range(300)]
+    for name in names:
+        (clients[1].path / name).write_bytes(b"old")
+    shots_cluster.run("snapshot", "create", "shots", "old")
+    with contextlib.ExitStack() as stack:
+        mappings = []
+        for name in names:
+            file = stack.enter_context(open(clients[0].path / name, "r+b", 0))
+            file.write(b"new")
+            mappings.append(stack.enter_context(mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)))
+        assert all(mapping[:] == b"new" for mapping in mappings)
+        shots_cluster.run("volume", "revert", "shots", "old", "--yes")
+        wait_until(lambda: all(mapping[:] == b"old" for mapping in mappings), "the mappings are reverted", 15)
+
+
+@with_and_without_leases
+@pytest.mark.parametrize("cause", ["lock", "append"])
+def test_mapped_store_to_appended_data_is_saved(paths, cause):
+    with open(paths[0], "a+b", 0) as file, map_beyond_end(file, PAGE) as mapping:
+        file.write(b"x" * 10)
+        append_bytes(paths[1], b"y" * 100)
+        fcntl.flock(file, fcntl.LOCK_EX) if cause == "lock" else file.write(b"z")
+        mapping[100] = b"!"
+        assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
+        assert paths[1].read_bytes()[99:102] == b"y!y"
+
+
+def test_read_into_a_mapping_is_saved_although_its_pages_are_dropped(shots_cluster, clients, paths):
+    expected = os.urandom(16 * PAGE)
+    (clients[1].path / "source").write_bytes(expected)
+    with open(paths[0], "w+b", 0) as target, open(clients[0].path / "source", "rb", 0) as source:
+        target.truncate(len(expected))
+        with mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(2) as executor:
+            mapping[:] = bytes(len(mapping))
+            # The READ waits for the stores, with its buffer pinned. Saving unchanged pages needs no store.
+            stores = shots_cluster.list_nodes("store")
+            reader_id = executor.submit(threading.get_native_id).result()
+            for name in stores:
+                shots_cluster.pause_node(name)
+            try:
+                read = executor.submit(os.preadv, source.fileno(), [mapping], 0)
+                wait_until(lambda: is_waiting_for_mount(Path(f"/proc/self/task/{reader_id}")), "the read waits")
+                os.chmod(paths[1], 0o600)
+                os.close(os.open(paths[0], os.O_RDONLY))
+            finally:
+                for name in stores:
+                    shots_cluster.resume_node(name)
+            assert read.result() == len(expected)
+            mapping.flush()
+    assert paths[1].read_bytes() == expected
+
+
+def test_close_reports_lost_mapped_writes_after_another_descriptor_has(shots_cluster):
+    shots_cluster.run("volume", "create", "small", "--quota", "1M")
+    path = shots_cluster.mount("small").path / "frame"
+    file = open(path, "w+b", 0)
+    file.truncate(2 * MIB)
+    with map_beyond_end(file, 2 * MIB) as mapping:
+        ctypes.memset(mapping, 1, 2 * MIB)
+        with contextlib.suppress(OSError):
+            os.close(os.open(path, os.O_RDONLY))
+    with expect_errno(errno.EDQUOT):
+        file.close()
+
+
+@pytest.mark.parametrize("options", [[], ["--no-leases"], ["--write-back"]])
+@pytest.mark.parametrize("is_hidden", [False, True], ids=["visible", "hidden"])
+def test_append_flag_follows_another_hosts_truncation(paths, is_hidden):
+    append_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND) if is_hidden else (
+        lambda descriptor, buffers: os.pwritev(descriptor, buffers, 0, os.RWF_APPEND))
+    for size in (0, 5000):
+        with open(paths[0], "wb", 0) as file:
+            file.write(b"x" * 1000)
+            os.truncate(paths[1], size)
+            write_with_repetition(append_buffers, file, b"record")
+        assert paths[1].read_bytes()[size:] == b"record"
+
+
+def test_hidden_append_flag_overwrites_nothing_after_a_restart(clients, paths):
+    with open(paths[0], "wb", 0) as file:
+        file.write(b"first ")
+        append_bytes(paths[1], b"second ")
+        clients[0].kill_server()
+        write_with_repetition(create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND), file, b"third")
+    assert paths[1].read_bytes() == b"first second third"
+
+
+def test_large_asynchronous_write_at_the_end_is_not_refused(paths):
+    write_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV)
+    for _ in range(5):
+        with open(paths[0], "wb", 0) as file:
+            assert write_buffers(file.fileno(), [bytearray(4 * MIB + 1)]) == 4 * MIB + 1
+
+
+@pytest.mark.parametrize("is_caller_hidden", [False, pytest.param(True, marks=requires_root)], ids=["root", "hidden"])
+def test_failed_asynchronous_write_changes_no_size(shots_cluster, is_caller_hidden):
+    remote = shots_cluster.mount("shots").path / "log"
+    remote.touch()
+    remote.chmod(0o666)
+    if is_caller_hidden:
+        shots_cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+    write_buffers, buffer = create_asynchronous_call(IOCB_CMD_PWRITEV), create_unreadable_buffer()
+    with open(shots_cluster.mount("shots").path / "log", "ab", 0) as file, ThreadPoolExecutor(1) as executor:
+        file.write(b"x" * 5000)
+        remote.write_bytes(b"rotated")
+        assert write_buffers(file.fileno(), [buffer]) == -errno.EFAULT
+        assert remote.read_bytes() == b"rotated"
+        appends = executor.submit(lambda: [append_bytes(remote, b"y") for _ in range(200)])
+        while not appends.done():
+            assert write_buffers(file.fileno(), [buffer]) == -errno.EFAULT
+        appends.result()
+        assert remote.read_bytes() == b"rotated" + b"y" * 200
+        for size in (207, 5000, 3, 3):
+            os.ftruncate(file.fileno(), size)
+            assert remote.stat().st_size == size
+
+
+@requires_root
+def test_repeated_ftruncate_keeps_its_handle(shots_cluster, clients, paths):
+    clients[0].path.chmod(0o777)
+    script = f"""import os, sys
+os.setuid({USER_ID})
+descriptor = os.open("file", os.O_WRONLY | os.O_CREAT, 0o444, dir_fd=int(sys.argv[1]))
+os.write(descriptor, b"scene")
+print(flush=True)
+sys.stdin.readline()
+print(flush=True)
+os.ftruncate(descriptor, 2)"""
+    directory = os.open(clients[0].path, os.O_PATH)
+    with subprocess.Popen(["python3", "-c", script, str(directory)], pass_fds=[directory], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, bufsize=0) as process:
+        os.close(directory)
+        process.stdout.readline()
+        acquire_leases(paths[0].stat)
+        with pause_gateways(shots_cluster):
+            process.stdin.write(b"\n")
+            process.stdout.readline()
+            wait_until(lambda: is_waiting_for_mount(Path(f"/proc/{process.pid}")), "ftruncate waits")
+            clients[0].kill_server()
+    assert (process.returncode, paths[1].read_bytes()) == (0, b"sc")
+
+
+def test_read_ahead_of_a_write_only_descriptor_does_not_block_the_mount(clients, paths):
+    script = """import os, select, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+calls = {"advise": lambda: os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED),
+         "fstat": lambda: os.fstat(descriptor)}
+while not select.select([sys.stdin], [], [], 0)[0]:
+    calls[sys.argv[2]]()"""
+    paths[1].write_bytes(b"x")
+    processes = [start_python(script, paths[0], method) for method in ("advise", "fstat")]
+    try:
+        with open(paths[1], "ab", 0) as remote:
+            for _ in range(1000):
+                remote.write(b"x")
+        for process in processes:
+            process.communicate("", timeout=30)
+    except subprocess.TimeoutExpired:
+        run("umount", "--force", "--lazy", "--no-canonicalize", clients[0].path)
+        raise
+
+
+@with_and_without_leases
+def test_append_after_another_hosts_truncation_returns_beside_page_faults(paths):
+    script = """import mmap, os, select, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print(mapping[0], flush=True)
+while not select.select([sys.stdin], [], [], 0.001)[0]:
+    mapping[0]"""
+    with open(paths[0], "ab", 0) as file, ThreadPoolExecutor(1) as executor:
+        file.write(b"x" * 3000)
+        with start_python(script, paths[0]) as reader:
+            reader.stdout.readline()
+            os.truncate(paths[1], 100)
+            executor.submit(file.write, b"record").result(timeout=15)
+    assert paths[1].read_bytes() == b"x" * 100 + b"record"
+
+
+def test_stat_shows_other_hosts_changes_while_a_truncation_waits(create_cluster, fuse):
+    cluster = create_cluster("--sites", 1)
+    cluster.run("volume", "create", "shots")
+    local, remote = (cluster.mount("shots").path / "log" for _ in range(2))
+    local.write_bytes(b"x" * 100)
+    with ThreadPoolExecutor(1) as executor, open(remote, "ab", 0) as file:
+        file.write(b"y")
+        thread = Path(f"/proc/self/task/{executor.submit(threading.get_native_id).result()}")
+        # The publish waits for the open file, and meanwhile defers the changes of other writers.
+        publish = cluster.spawn("release", "publish", "shots", "--file-timeout", 60)
+
+        def start_deferred_truncation():
+            truncation = executor.submit(os.truncate, local, os.fstat(file.fileno()).st_size)
+            time.sleep(0.3)
+            return not truncation.done() and is_waiting_for_mount(thread)
+
+        wait_until(start_deferred_truncation, "a truncation waits")
+        for size in range(102, 107):
+            file.write(b"y")
+            assert local.stat().st_size in (size, os.fstat(file.fileno()).st_size)
+    publish.wait()
+
+
+def test_allocation_shows_in_the_block_count_of_an_open_file(paths):
+    """rsync allocates one byte too many, and truncates the file only if the block count shows that."""
+    with open(paths[0], "wb", 0) as file:
+        os.posix_fallocate(file.fileno(), 0, 100_002)
+        assert os.fstat(file.fileno()).st_blocks * 512 >= 100_002
+        file.truncate(0)
+        assert os.fstat(file.fileno()).st_blocks == 0
+
+
+def test_handled_signal_does_not_fail_a_page_fault_in_an_outage(shots_cluster, paths):
+    script = f"""import mmap, os, signal, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+mapping.madvise(mmap.MADV_RANDOM)
+signal.signal({signal.SIGALRM:d}, lambda *_: None)
+print(flush=True)
+sys.stdin.readline()
+signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+os.write(os.memfd_create("target"), memoryview(mapping)[-10:])
+signal.setitimer(signal.ITIMER_REAL, 0)"""
+    paths[1].write_bytes(b"x" * MIB)
+    with start_python(script, paths[0]) as process:
+        process.stdout.readline()
+        with pause_gateways(shots_cluster):
+            process.stdin.write("\n")
+            # Each attempt of the kernel would be interrupted after 3 s.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(8)
+    assert process.returncode == 0
