@@ -18,8 +18,9 @@ struct TransferArguments {
   bool keeps_going = false;
 
   void DeclareOptions(Command& command) {
-    command.AddFlag("--ignore-times", transfer.copy.ignores_times,
-                    "Copy also the files whose size, modification time and other metadata match");
+    command.AddFlag("--ignore-times", transfer.copy.ignores_times, "Copy also the files that are unchanged");
+    command.AddFlag("--trust-times", transfer.copy.trusts_times,
+                    "Skip the files whose size, modification time and other metadata match, without comparing content");
     command.AddFlag("--delete", transfer.copy.deletes_extraneous, "Remove the target's entries that the source lacks");
     command.AddParameter("--exclude PATTERN", transfer.copy.exclude_patterns,
                          "Neither copy nor delete what matches, such as '*.log' or '/cache/'");
@@ -92,6 +93,8 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
   ProgressLine progress_line;
   TaskGroup progress_task;
   CopyOptions& copy = arguments.transfer.copy;
+  copy.run_id = runtime.GetRandom();
+  copy.start_time = runtime.GetWallTime();
   Json changes = Json::array();
   if (copy.is_dry_run) {
     copy.report_change = [&](TargetChange change, const std::string& path) {
@@ -111,7 +114,7 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
   }
   const auto run_copy = [&]() -> Result<Version> {
     if (!is_import) return runtime.Run(ExportTree(runtime, *client, *pool, arguments.transfer, progress));
-    ROWAN_RETURN_IF_ERROR(runtime.Run(ImportTree(runtime, *client, arguments.transfer, progress)));
+    ROWAN_RETURN_IF_ERROR(runtime.Run(ImportTree(runtime, *client, *pool, arguments.transfer, progress)));
     return client->reader().floor();
   };
   const Result<Version> version = run_copy();

@@ -19,16 +19,23 @@ struct CopyOptions {
         exclude_patterns, [&](const ExcludePattern& pattern) { return pattern.Matches(path, entry.is_directory()); });
   }
 
-  // Copies also the files that appear to be unchanged.
+  // Copies also the files that are unchanged.
   bool ignores_times = false;
+  // Takes a file with equal metadata for unchanged, without reading both copies. It is off by default because programs
+  // can give different content the same time. Turn it on to resume the copy of a large tree that has not changed.
+  bool trusts_times = false;
   // Removes the target's entries that the source lacks, unless they are excluded.
   bool deletes_extraneous = false;
   // Reports and counts the changes without making them.
   bool is_dry_run = false;
   std::vector<ExcludePattern> exclude_patterns;
+  uint64_t run_id = 0;  // Random; part of the temporary names.
+  WallTime start_time{};
   // The functions may be empty. This one reduces a source's metadata to what the target can hold.
   std::function<void(InodeMetadata&)> adapt_metadata;
   std::function<void(TargetChange, const std::string& path)> report_change;
+  // Receives each name of the source that is not a directory, whether or not it is copied.
+  std::function<void(const Attributes&)> report_source_file;
   // If set, an error that concerns only one entry is passed to it, and the copy continues.
   std::function<void(const Status&)> report_failure;
 };

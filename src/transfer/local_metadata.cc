@@ -45,7 +45,10 @@ Status ReplaceXattrs(const std::string& path, const std::map<std::string, std::s
   for (auto xattr = xattrs.rbegin(); xattr != xattrs.rend(); ++xattr) {
     const auto& [name, value] = *xattr;
     if (lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0) {
-      return MakeSystemError(errno, fmt::format("cannot set xattr {:?}", name));
+      Status error = MakeSystemError(errno, fmt::format("cannot set xattr {:?}", name));
+      // ENOSPC usually means that this inode has no room for it, which concerns no other file.
+      if (error.code == ErrorCode::kNoSpace) error.code = ErrorCode::kTooLarge;
+      return error;
     }
   }
   return {};
@@ -65,7 +68,8 @@ Result<InodeMetadata> ReadLocalMetadata(int directory, const std::string& name) 
                                         .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
                                         .device = status.st_rdev,
                                         .access_time = ConvertToWallTime(status.st_atim),
-                                        .modification_time = ConvertToWallTime(status.st_mtim)},
+                                        .modification_time = ConvertToWallTime(status.st_mtim),
+                                        .change_time = ConvertToWallTime(status.st_ctim)},
                          .file_system_id = status.st_dev};
   std::array<char, XATTR_SIZE_MAX> buffer;
   if (S_ISLNK(status.st_mode)) {
@@ -77,8 +81,11 @@ Result<InodeMetadata> ReadLocalMetadata(int directory, const std::string& name) 
   ROWAN_ASSIGN_OR_RETURN(const std::vector<std::string> xattr_names, ListXattrNames(path));
   for (const std::string& xattr_name : xattr_names) {
     const ssize_t size = lgetxattr(path.c_str(), xattr_name.c_str(), buffer.data(), buffer.size());
-    if (size < 0) return MakeSystemError(errno, fmt::format("cannot read xattr {:?}", xattr_name));
-    metadata.xattrs[xattr_name].assign(buffer.data(), size);
+    if (size >= 0) {
+      metadata.xattrs[xattr_name].assign(buffer.data(), size);
+    } else {
+      metadata.xattr_error = MakeSystemError(errno, fmt::format("cannot read xattr {:?}", xattr_name));
+    }
   }
   return metadata;
 }

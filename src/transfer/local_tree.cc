@@ -2,7 +2,9 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <filesystem>
 #include <mutex>
@@ -48,7 +50,35 @@ Result<DataRanges> FindDataRanges(int descriptor, uint64_t offset, uint64_t size
   return data;
 }
 
+// On others, such as FUSE, syncfs and sync_file_range may neither save a file nor report its errors.
+bool IsFlushedBySyncfs(int descriptor) {
+  struct statfs status{};
+  if (fstatfs(descriptor, &status) != 0) return false;
+  const auto type = static_cast<uint32_t>(status.f_type);
+  return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == TMPFS_MAGIC;
+}
+
+// Appends the next names, which may be none. Returns false at the end.
+Result<bool> ReadNames(int descriptor, std::vector<std::string>& names) {
+  alignas(dirent64) std::array<char, kListingBytes> buffer;
+  const ssize_t size = getdents64(descriptor, buffer.data(), buffer.size());
+  ROWAN_RETURN_IF_ERROR(CheckCall(size, "cannot list"));
+  for (ssize_t offset = 0; offset < size;) {
+    const auto* record = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+    offset += record->d_reclen;
+    const std::string_view name = record->d_name;
+    if (name != "." && name != "..") names.emplace_back(name);
+  }
+  return size > 0;
+}
+
 }  // namespace
+
+Status CreateDirectories(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  return error ? MakeSystemError(error.value(), fmt::format("cannot create directory {:?}", path)) : Status();
+}
 
 class LocalTree::Inode final : public TreeInode {
  public:
@@ -68,6 +98,22 @@ class LocalTree::Inode final : public TreeInode {
     co_return entries;
   }
 
+  Task<Result<std::vector<std::string>>> ListNames(bool (*is_selected)(std::string_view)) override {
+    std::vector<std::string> selected_names;
+    const auto list_names = [&]() -> Status {
+      const FileDescriptor directory(openat(descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+      ROWAN_RETURN_IF_ERROR(CheckCall(directory.get(), "cannot list"));
+      for (bool has_more = true; has_more;) {
+        std::vector<std::string> names;
+        ROWAN_ASSIGN_OR_RETURN(has_more, ReadNames(directory.get(), names));
+        std::ranges::copy_if(names, std::back_inserter(selected_names), is_selected);
+      }
+      return {};
+    };
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunJob(list_names, kListingBytes));
+    co_return selected_names;
+  }
+
   Task<Result<Pointer>> LookUp(std::string name) override {
     ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
     InodeMetadata found;
@@ -80,14 +126,16 @@ class LocalTree::Inode final : public TreeInode {
 
   Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
     ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
-    InodeMetadata created{.attributes = {.mode = (metadata.attributes.mode & S_IFMT) | S_IRWXU},
-                          .file_system_id = this->metadata().file_system_id};
+    InodeMetadata created{.attributes = {.mode = (metadata.attributes.mode & S_IFMT) | S_IRWXU}};
     SharedDescriptor file;
     ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&]() -> Status {
       ROWAN_RETURN_IF_ERROR(CheckCall(CreateChild(name, metadata, file), "cannot create"));
-      if (metadata.attributes.link_count <= 1) return {};
-      // The inode number tells whether another name is already a link to it.
-      ROWAN_ASSIGN_OR_RETURN(created, ReadLocalMetadata(descriptor(), name));
+      struct stat status{};
+      const int result =
+          file ? fstat(file->get(), &status) : fstatat(descriptor(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
+      ROWAN_RETURN_IF_ERROR(CheckCall(result, "cannot stat"));
+      created.attributes.inode = InodeId(status.st_ino);
+      created.file_system_id = status.st_dev;
       return {};
     }));
     co_return MakeChild(std::move(name), std::move(created), std::move(file));
@@ -117,11 +165,18 @@ class LocalTree::Inode final : public TreeInode {
     });
   }
 
+  Task<Status> RestrictAccess(uint32_t mode, uint32_t user_id) override {
+    co_return co_await RunJob([&]() -> Status {
+      ROWAN_RETURN_IF_ERROR(CheckCall(fchmod(descriptor(), mode), "cannot set the mode"));
+      return CheckCall(fchown(descriptor(), user_id, -1), "cannot set the owner");
+    });
+  }
+
   Task<Result<DataRanges>> FindData(uint64_t offset) override {
     DataRanges data;
     ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&]() -> Status {
       ROWAN_ASSIGN_OR_RETURN(data, FindDataRanges(descriptor(), offset, attributes().size));
-      return {};
+      return CheckUnchanged();
     }));
     co_return data;
   }
@@ -145,10 +200,17 @@ class LocalTree::Inode final : public TreeInode {
         return CheckCall(ftruncate(descriptor(), static_cast<off_t>(size)), "cannot set the size");
       };
       if (written_size_ != size) ROWAN_CO_RETURN_IF_ERROR(co_await RunJob(set_size));
+      const auto flush_file = [&] {
+        return IsFlushedBySyncfs(descriptor()) ? Status() : CheckCall(fsync(descriptor()), "cannot flush the file");
+      };
+      ROWAN_CO_RETURN_IF_ERROR(co_await RunJob(flush_file));
       // After a power loss, a file could otherwise have its size and time, and zeros for content.
       ROWAN_CO_RETURN_IF_ERROR(co_await tree_.flushes_.Submit({this->metadata().file_system_id, descriptor()}));
     }
+    // Opening a directory makes it writable, which a change of its xattrs needs.
+    if (is_directory()) ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([] { return Status(); }));
     co_return co_await tree_.RunJob([this, &metadata]() -> Status {
+      if (S_ISREG(attributes().mode)) ROWAN_RETURN_IF_ERROR(CheckCreatedFile());
       // Closing first makes a network file system write its cached data before the times are set.
       descriptor_ = nullptr;
       return ApplyLocalMetadata(directory_->get(), name_, metadata);
@@ -182,7 +244,9 @@ class LocalTree::Inode final : public TreeInode {
     }
     // O_NONBLOCK, in case a FIFO has replaced the file.
     const int flags = O_RDONLY | O_NOFOLLOW | O_CLOEXEC | (S_ISDIR(mode) ? O_DIRECTORY : O_NONBLOCK);
-    const int result = openat(directory_->get(), name_.c_str(), flags);
+    // A comparison must not change the access time, but only the owner and root may prevent that.
+    int result = openat(directory_->get(), name_.c_str(), flags | O_NOATIME);
+    if (result < 0 && errno == EPERM) result = openat(directory_->get(), name_.c_str(), flags);
     ROWAN_RETURN_IF_ERROR(CheckCall(result, "cannot open"));
     descriptor_ = std::make_shared<FileDescriptor>(result);
     return {};
@@ -200,15 +264,10 @@ class LocalTree::Inode final : public TreeInode {
   }
 
   Status ReadEntries(std::vector<Entry>& entries) const {
-    alignas(dirent64) std::array<char, kListingBytes> buffer;
-    while (entries.empty()) {
-      const ssize_t size = getdents64(descriptor(), buffer.data(), buffer.size());
-      if (size <= 0) return CheckCall(size, "cannot list");
-      for (ssize_t offset = 0; offset < size;) {
-        const auto* record = reinterpret_cast<const dirent64*>(buffer.data() + offset);
-        offset += record->d_reclen;
-        const std::string name = record->d_name;
-        if (name == "." || name == "..") continue;
+    for (bool has_more = true; has_more && entries.empty();) {
+      std::vector<std::string> names;
+      ROWAN_ASSIGN_OR_RETURN(has_more, ReadNames(descriptor(), names));
+      for (const std::string& name : names) {
         Result<InodeMetadata> metadata = ReadLocalMetadata(descriptor(), name);
         if (metadata.code() == ErrorCode::kNotFound) continue;  // Removed since it was listed.
         entries.push_back(
@@ -225,11 +284,31 @@ class LocalTree::Inode final : public TreeInode {
       data = data.subspan(size);
       offset += size;
     }
+    return CheckUnchanged();
+  }
+
+  // The change time reveals a writer that has restored the modification time, and a file that has replaced this one.
+  Status CheckUnchanged() const {
     struct stat status{};
     ROWAN_RETURN_IF_ERROR(CheckCall(fstat(descriptor(), &status), "cannot stat"));
     const bool is_unchanged = std::cmp_equal(status.st_size, attributes().size) &&
-                              ConvertToWallTime(status.st_mtim) == attributes().modification_time;
+                              ConvertToWallTime(status.st_mtim) == attributes().modification_time &&
+                              (tree_.is_writable_ || ConvertToWallTime(status.st_ctim) == attributes().change_time);
     return is_unchanged ? Status() : MakeChangedError();
+  }
+
+  // Fails if a write has failed, or if the metadata would go to another run's file.
+  Status CheckCreatedFile() const {
+    // A file system reports its errors at the close of any duplicate.
+    const int duplicate = fcntl(descriptor(), F_DUPFD_CLOEXEC, 0);
+    ROWAN_RETURN_IF_ERROR(CheckCall(duplicate < 0 ? duplicate : close(duplicate), "cannot close"));
+    struct stat status{};
+    if (fstatat(directory_->get(), name_.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
+      if (errno != ENOENT) return MakeSystemError(errno, "cannot stat");
+    } else if (InodeId(status.st_ino) == attributes().inode) {
+      return {};
+    }
+    return MakeError(ErrorCode::kConflict, "another run or program has removed or replaced {:?}", name_);
   }
 
   Status WriteFully(uint64_t offset, std::string_view data) const {
@@ -263,7 +342,7 @@ Result<std::unique_ptr<LocalTree>> LocalTree::Open(PosixRuntime& runtime, const 
   if (!error) root = MakeAbsolutePath(std::filesystem::weakly_canonical(root, error));
   if (error) return MakeSystemError(error.value(), fmt::format("cannot resolve {:?}", path));
   const std::string parent_path = root.parent_path();
-  if (is_writable) ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(parent_path, ACCESSPERMS));
+  if (is_writable) ROWAN_RETURN_IF_ERROR(CreateDirectories(parent_path));
   const int descriptor = open(parent_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return MakeSystemError(errno, fmt::format("cannot open {:?}", parent_path));
 

@@ -12,11 +12,14 @@
 
 namespace rowan {
 
+// As `mkdir -p`: the umask applies.
+Status CreateDirectories(const std::string& path);
+
 // It must outlive its inodes.
 class LocalTree {
  public:
-  // Resolves the symlinks in `path`, which need not exist. A tree that `is_writable` creates missing parents, and gives
-  // this process access to each directory that it opens, until that directory's Finish.
+  // Resolves the symlinks in `path`, which need not exist. A tree that `is_writable` creates missing parents under the
+  // umask, and gives this process access to each directory that it opens, until that directory's Finish.
   static Result<std::unique_ptr<LocalTree>> Open(PosixRuntime& runtime, const std::string& path, bool is_writable);
   LocalTree(PosixRuntime& runtime, bool is_writable);
 

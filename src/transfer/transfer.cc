@@ -2,14 +2,19 @@
 
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
-#include "runtime/local_files.h"
+#include <filesystem>
+
 #include "transfer/local_metadata.h"
 #include "transfer/local_tree.h"
 #include "transfer/volume_inode.h"
 
 namespace rowan {
 namespace {
+
+// As many as one UnfinishedPage has.
+constexpr size_t kMaxSnapshotMarks = 256;
 
 using PathComponents = std::vector<std::string>;
 
@@ -30,9 +35,9 @@ Result<PathComponents> SplitVolumePath(const VolumeInfo& volume, const std::stri
 }
 
 // If `new_directory` is not null, missing directories are created with its metadata.
-Task<Result<TreeInode::Pointer>> WalkPath(VolumeClient& client, ViewReader& reader, PathComponents components,
+Task<Result<TreeInode::Pointer>> WalkPath(VolumeTree& volume, PathComponents components,
                                           const InodeMetadata* new_directory = nullptr) {
-  ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer inode, co_await OpenVolumeRoot(client, reader));
+  ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer inode, co_await OpenVolumeRoot(volume));
   for (const std::string& name : components) {
     Result<TreeInode::Pointer> child = co_await inode->LookUp(name);
     if (child.code() == ErrorCode::kNotFound && new_directory != nullptr) {
@@ -41,8 +46,8 @@ Task<Result<TreeInode::Pointer>> WalkPath(VolumeClient& client, ViewReader& read
       if (child.code() == ErrorCode::kAlreadyExists) child = co_await inode->LookUp(name);
     }
     if (!child.ok()) {
-      co_return MakeError(child.code(), "path {:?} in volume {:?}: {}", JoinPath(components), client.volume().name,
-                          child.status());
+      co_return MakeError(child.code(), "path {:?} in volume {:?}: {}", JoinPath(components),
+                          volume.client.volume().name, child.status());
     }
     inode = *std::move(child);
   }
@@ -75,13 +80,14 @@ Task<Status> CheckNoOtherSession(VolumeClient& client) {
                       client.volume().name, usage.session_count - 1);
 }
 
-Task<Status> ImportImage(VolumeClient& client, TreeInode& image, const CopyOptions& options, CopyProgress& progress) {
+Task<Status> ImportImage(VolumeTree& volume, TreeInode& image, const CopyOptions& options, CopyProgress& progress) {
+  VolumeClient& client = volume.client;
   const std::string& name = client.volume().name;
   if (!S_ISREG(image.attributes().mode)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, so the source must be a regular file",
                         name);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer device, co_await OpenVolumeRoot(client, client.reader()));
+  ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer device, co_await OpenVolumeRoot(volume));
   if (image.attributes().size > device->attributes().size) {
     co_return MakeError(ErrorCode::kNoSpace,
                         "the image has {} bytes, but volume {:?} has {}; use `rowan volume resize`",
@@ -118,21 +124,30 @@ bool IsAtOrBelow(const std::string& path, const std::string& ancestor) {
   return ancestor == "/" || path == ancestor || path.starts_with(ancestor + '/');
 }
 
-// An unfinished import concerns everything below its path.
-Task<Result<std::vector<std::string>>> DescribeUnfinishedFiles(ViewReader& reader, std::string path) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await reader.RunQuery(ListUnfinishedQuery()));
-  std::vector<std::string> descriptions;
-  for (const UnfinishedFile& file : page.files) {
-    if (IsAtOrBelow(file.path, path) || IsAtOrBelow(path, file.path)) {
-      descriptions.push_back(DescribeUnfinishedFile(file));
+// Describes the `marks` of a snapshot that concern `path`, and returns the others. An unfinished import concerns
+// everything below its path.
+std::multimap<InodeId, UnfinishedFile> DescribeUnfinishedFiles(std::vector<UnfinishedFile> marks,
+                                                               const std::string& path,
+                                                               std::vector<std::string>& descriptions) {
+  std::multimap<InodeId, UnfinishedFile> other_marks;
+  for (UnfinishedFile& mark : marks) {
+    if (IsAtOrBelow(mark.path, path) || IsAtOrBelow(path, mark.path)) {
+      descriptions.push_back(DescribeUnfinishedFile(mark));
+    } else {
+      other_marks.emplace(mark.inode, std::move(mark));
     }
   }
-  co_return descriptions;
+  if (marks.size() >= kMaxSnapshotMarks) {
+    descriptions.push_back(fmt::format("possibly other files, because a version lists only {}", kMaxSnapshotMarks));
+  }
+  return other_marks;
 }
 
 }  // namespace
 
-Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOptions options, CopyProgress& progress) {
+Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
+                        CopyProgress& progress) {
+  VolumeTree volume(client, client.reader(), pool);
   ROWAN_CO_ASSIGN_OR_RETURN(PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/false));
   const Result<TreeInode::Pointer> source = co_await tree->parent_directory().LookUp(tree->root_name());
@@ -140,24 +155,28 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOpt
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(tree->parent_directory().LookUp(tree->root_name()), options.copy));
   if (client.volume().is_block) {
     if (!options.is_forced) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNoOtherSession(client));
-    co_return co_await ImportImage(client, **source, options.copy, progress);
+    co_return co_await ImportImage(volume, **source, options.copy, progress);
   }
 
-  const Result<TreeInode::Pointer> target = co_await WalkPath(client, client.reader(), path);
+  const Result<TreeInode::Pointer> target = co_await WalkPath(volume, path);
   if (target.code() != ErrorCode::kNotFound) ROWAN_CO_RETURN_IF_ERROR(target);
   if (IsDirectory(source)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckDirectoryTarget(target, JoinPath(path)));
   } else if (IsDirectory(target) || options.volume_path.ends_with('/')) {
-    path.push_back(tree->root_name());
+    // The name that the user has given, which may be that of a symlink to the root.
+    path.push_back(std::filesystem::path(options.local_path).filename());
+    if (path.back().empty() || path.back() == "." || path.back() == "..") {
+      co_return MakeError(ErrorCode::kNotDirectory, "{:?} is not a directory", options.local_path);
+    }
   }
   // MarkImport gets the full target path, so that importing one file does not end the mark of its directory's import.
   const std::string target_path = JoinPath(path);
   const std::string name = path.empty() ? "." : path.back();
   if (!path.empty()) path.pop_back();
-  const Attributes& owner = (*source)->attributes();
-  const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = owner.user_id, .group_id = owner.group_id}};
+  // As with `mkdir -p`. The owner of the source could replace whatever else these directories get.
+  const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = geteuid(), .group_id = getegid()}};
   const bool is_dry_run = options.copy.is_dry_run;
-  const auto parent = co_await WalkPath(client, client.reader(), path, is_dry_run ? nullptr : &new_directory);
+  const auto parent = co_await WalkPath(volume, path, is_dry_run ? nullptr : &new_directory);
   if (is_dry_run && parent.code() == ErrorCode::kNotFound) {
     co_return co_await CopyTree(**source, nullptr, name, options.copy, progress);
   }
@@ -177,17 +196,25 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
     view.snapshot = pin.version;
   }
   ViewReader reader(pool, view);
-  const Result<TreeInode::Pointer> source = co_await WalkPath(client, reader, path);
+  VolumeTree volume(client, reader, pool);
+  const Result<TreeInode::Pointer> source = co_await WalkPath(volume, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
-  ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(WalkPath(client, reader, path), options.copy));
-  ROWAN_CO_ASSIGN_OR_RETURN(progress.unfinished_files, co_await DescribeUnfinishedFiles(reader, JoinPath(path)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(WalkPath(volume, path), options.copy));
+  ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage marks, co_await reader.RunQuery(ListUnfinishedQuery()));
+  auto other_marks = DescribeUnfinishedFiles(std::move(marks.files), JoinPath(path), progress.unfinished_files);
+  // A mark has only one path of a file with several links.
+  options.copy.report_source_file = [&](const Attributes& file) {
+    while (const auto mark = other_marks.extract(file.inode)) {
+      progress.unfinished_files.push_back(DescribeUnfinishedFile(mark.mapped()));
+    }
+  };
 
   // A block volume is always copied, because several writes can have the same modification time.
   options.copy.ignores_times |= client.volume().is_block;
   options.copy.adapt_metadata = AdaptMetadataToProcess;
   const bool is_writable = !options.copy.is_dry_run;
-  if (is_writable && options.local_path.ends_with('/')) {
-    ROWAN_CO_RETURN_IF_ERROR(CreateLocalDirectory(options.local_path, ACCESSPERMS));
+  if (is_writable && !IsDirectory(source) && options.local_path.ends_with('/')) {
+    ROWAN_CO_RETURN_IF_ERROR(CreateDirectories(options.local_path));
   }
   auto opened_tree = LocalTree::Open(runtime, options.local_path, is_writable);
   if (!is_writable && opened_tree.code() == ErrorCode::kNotFound) {

@@ -20,7 +20,8 @@ struct TransferOptions {
 };
 
 // Releases of the volume are refused from the first change until an import of the same `volume_path` has succeeded.
-Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOptions options, CopyProgress& progress);
+Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
+                        CopyProgress& progress);
 
 // Copies one version, which it returns: the client's snapshot, or a pin that lasts until the client is closed.
 Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,

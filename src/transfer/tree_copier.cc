@@ -1,10 +1,14 @@
 #include "transfer/tree_copier.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
-#include "base/checksum.h"
 #include "runtime/synchronization.h"
+#include "transfer/content_comparison.h"
+#include "transfer/copy_permissions.h"
+#include "transfer/temporary_files.h"
 #include "transfer/tree_remover.h"
 
 namespace rowan {
@@ -13,7 +17,6 @@ namespace {
 constexpr size_t kMaxConcurrentFiles = 2048;
 constexpr size_t kMaxConcurrentDirectories = 256;
 constexpr size_t kMaxBufferedBytes = 48 * kMiB;
-constexpr uint64_t kChunkBytes = 1 * kMiB;
 // A file of at most this size is written and finished in one step. It is small because the file's buffer stays
 // allocated during that step, which may wait for a flush of the target's file system.
 constexpr uint64_t kSmallFileBytes = 64 * kKiB;
@@ -24,24 +27,33 @@ bool AffectsAllEntries(ErrorCode code) {
          code == ErrorCode::kQuotaExceeded || code == ErrorCode::kReadOnly;
 }
 
-bool IsCompleteCopy(const InodeMetadata& source, const InodeMetadata& target) {
+bool HasEqualMetadata(const InodeMetadata& source, const InodeMetadata& target) {
   const auto get_fields = [](const InodeMetadata& metadata) {
     const Attributes& attributes = metadata.attributes;
     return std::tie(attributes.mode, attributes.user_id, attributes.group_id, attributes.size, attributes.device,
                     attributes.modification_time, metadata.symlink_target, metadata.xattrs);
   };
-  return get_fields(source) == get_fields(target);
+  return target.xattr_error.ok() && get_fields(source) == get_fields(target);
 }
 
-// Depends only on `name`, so that a rerun finds the temporary file of an interrupted run.
-std::string GetTemporaryName(std::string_view name) { return fmt::format(".rowan-{:016x}", ComputeChecksum(name)); }
+// How many of `max_count` tasks may run at once, if each needs `descriptor_share` of the process's descriptor limit.
+size_t LimitConcurrency(size_t max_count, size_t descriptor_share) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return max_count;
+  return std::clamp<size_t>(limit.rlim_cur / descriptor_share, 1, max_count);
+}
+
+using InodeKey = std::pair<uint64_t, InodeId>;
+
+InodeKey GetInodeKey(const TreeInode& inode) { return {inode.metadata().file_system_id, inode.attributes().inode}; }
 
 // One name in the target tree.
 struct Destination {
   TreeInode* directory = nullptr;  // Null if a dry run has not created it.
   bool is_directory_new = false;
   std::string name;
-  std::string path;  // Relative to the root of the copy.
+  std::string path;                    // Relative to the root of the copy.
+  LeftoverFiles* leftovers = nullptr;  // Of `directory`. Null for the root of the copy.
 };
 
 class TreeCopier {
@@ -51,8 +63,15 @@ class TreeCopier {
   const Status& first_error() const { return first_error_; }
 
   Task<> CopyInode(TreeInode& source, Destination destination) {
-    RecordResult(destination.path, co_await (source.is_directory() ? CopyDirectory(source, destination)  //
-                                                                   : CopyFileOrLink(source, destination)));
+    Status status = source.metadata().xattr_error;
+    if (status.ok() && destination.leftovers != nullptr && destination.directory != nullptr) {
+      status = co_await destination.leftovers->RemoveReplacementsOf(*destination.directory, destination.name);
+    }
+    if (status.ok()) {
+      status =
+          co_await (source.is_directory() ? CopyDirectory(source, destination) : CopyFileOrLink(source, destination));
+    }
+    RecordResult(destination.path, status);
   }
 
   Task<Status> CopyData(TreeInode& source, TreeInode& target) {
@@ -60,15 +79,14 @@ class TreeCopier {
     Status status;
     TaskGroup chunks;
     for (uint64_t offset = 0; offset < size && status.ok();) {
-      Result<DataRanges> data = DataRanges{size, {{0, size}}, size};
-      if (source.attributes().allocated_bytes < size) data = co_await source.FindData(offset);
+      const Result<DataRanges> data = co_await source.FindDataIfSparse(offset);
       if (!data.ok()) {
         status = data.status();
         break;
       }
       for (ByteRange range : data->ranges) {
         while (range.length > 0 && status.ok()) {
-          const ByteRange chunk{range.offset, std::min(range.length, kChunkBytes)};
+          const ByteRange chunk{range.offset, std::min(range.length, kCopyChunkBytes)};
           Semaphore::Permit permit = co_await buffer_bytes_.Acquire(std::max(chunk.length, kChecksumBlockBytes));
           chunks.Spawn(CopyChunk(source, target, chunk, std::move(permit), status));
           range = {range.offset + chunk.length, range.length - chunk.length};
@@ -133,10 +151,19 @@ class TreeCopier {
       }
       if (options_.report_change) options_.report_change(TargetChange::kCopy, destination.path);
     }
+    LeftoverFiles leftovers;
+    if (!is_new && !options_.is_dry_run) {
+      if (const std::optional<uint32_t> mode = FindInterimMode(metadata, target->metadata())) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await target->RestrictAccess(*mode, metadata.attributes.user_id));
+      }
+      ROWAN_CO_RETURN_IF_ERROR(co_await leftovers.Load(*target, &source));
+    }
     TaskGroup children;
-    const Status status = co_await StartChildren(source, {target.get(), is_new, "", destination.path}, children);
+    const Status status =
+        co_await StartChildren(source, {target.get(), is_new, "", destination.path, &leftovers}, children);
     co_await children.Join();
     if (!status.ok() || !first_error_.ok()) co_return status;
+    if (!is_new) ROWAN_CO_RETURN_IF_ERROR(co_await leftovers.RemoveAbandoned(*target, options_.start_time));
     if (options_.deletes_extraneous && !is_new) {
       ROWAN_CO_RETURN_IF_ERROR(co_await DeleteExtraneousEntries(source, *target, destination.path));
     }
@@ -150,7 +177,8 @@ class TreeCopier {
       if (entries.empty()) break;
       for (TreeInode::Entry& entry : entries) {
         if (!first_error_.ok()) break;
-        Destination child{parent.directory, parent.is_directory_new, entry.name, GetChildPath(parent.path, entry.name)};
+        Destination child{parent.directory, parent.is_directory_new, entry.name, GetChildPath(parent.path, entry.name),
+                          parent.leftovers};
         if (options_.IsExcluded(child.path, entry)) continue;
         if (!entry.inode.ok()) {
           RecordResult(child.path, entry.inode.status());
@@ -195,9 +223,10 @@ class TreeCopier {
   // Copies anything but a directory; the later names of a hard-linked inode become links.
   Task<Status> CopyFileOrLink(TreeInode& source, const Destination& destination) {
     const Attributes& attributes = source.attributes();
+    if (options_.report_source_file) options_.report_source_file(attributes);
     if (attributes.link_count <= 1) co_return (co_await CopyFile(source, destination)).status();
-    const auto [position, is_first] = hard_linked_inodes_.try_emplace(
-        std::pair(source.metadata().file_system_id, attributes.inode), HardLinkedInode{{}, attributes.link_count});
+    const auto [position, is_first] =
+        hard_linked_inodes_.try_emplace(GetInodeKey(source), HardLinkedInode{{}, attributes.link_count});
     const Future<Result<LinkTarget>> first_copy = position->second.first_copy;
     if (--position->second.unvisited_link_count == 0) hard_linked_inodes_.erase(position);
     if (is_first) first_copy.Set(co_await CopyFile(source, destination));
@@ -205,12 +234,26 @@ class TreeCopier {
     co_return is_first ? Status() : co_await CopyLink(std::move(target), destination);
   }
 
+  // Whether `existing` can stay as the copy of `source`, which has not been visited under another name.
+  Task<Result<bool>> IsCompleteCopy(TreeInode& source, const InodeMetadata& expected, TreeInode& existing) {
+    if (options_.ignores_times || !HasEqualMetadata(expected, existing.metadata())) co_return false;
+    // Names that are separate files in the source must not share an inode, or a write to one would change the other.
+    const uint32_t link_count = existing.attributes().link_count;
+    if (link_count > std::max(source.attributes().link_count, 1U)) co_return false;
+    if (link_count > 1 && !kept_linked_inodes_.insert(GetInodeKey(existing)).second) co_return false;
+    if (options_.trusts_times || !S_ISREG(expected.attributes.mode)) co_return true;
+    co_return co_await HasEqualContent(source, existing, buffer_bytes_);
+  }
+
   Task<Result<LinkTarget>> CopyFile(TreeInode& source, const Destination& destination) {
     const InodeMetadata metadata = GetExpectedMetadata(source);
     ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer existing, co_await FindExisting(destination));
-    if (existing && !options_.ignores_times && IsCompleteCopy(metadata, existing->metadata())) {
-      ++progress_.unchanged_file_count;
-      co_return LinkTarget{existing->attributes().inode, destination.path};
+    if (existing) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await IsCompleteCopy(source, metadata, *existing));
+      if (is_complete) {
+        ++progress_.unchanged_file_count;
+        co_return LinkTarget{existing->attributes().inode, destination.path};
+      }
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, std::move(existing)));
     if (options_.is_dry_run) {
@@ -220,14 +263,10 @@ class TreeCopier {
       }
       co_return LinkTarget{InodeId(), destination.path};
     }
-    Result<TreeInode::Pointer> created = co_await destination.directory->Create(name, metadata);
-    if (co_await RemoveStaleTemporaryFile(destination, name, created.status())) {
-      created = co_await destination.directory->Create(name, metadata);
-    }
-    ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, std::move(created));
+    ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, co_await destination.directory->Create(name, metadata));
     if (const Status status = co_await FillFile(source, *target, metadata); !status.ok()) {
       // An unreachable cluster would only time out again. A rerun replaces the partial file in any case.
-      if (!IsRetryable(status.code)) std::ignore = co_await destination.directory->Remove(name, false);
+      if (!IsRetryable(status.code)) co_await RemovePartialFile(*destination.directory, name, *target);
       co_return status;
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await RenameToDestination(destination, name));
@@ -259,11 +298,7 @@ class TreeCopier {
       RecordCopiedFile(destination);
       co_return Status();
     }
-    Status status = co_await destination.directory->Link(name, target);
-    if (co_await RemoveStaleTemporaryFile(destination, name, status)) {
-      status = co_await destination.directory->Link(name, target);
-    }
-    ROWAN_CO_RETURN_IF_ERROR(status);
+    ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory->Link(name, target));
     co_return co_await RenameToDestination(destination, name);
   }
 
@@ -271,22 +306,35 @@ class TreeCopier {
   // replaced by a rename, so it is removed first.
   Task<Result<std::string>> PrepareName(const Destination& destination, TreeInode::Pointer existing) {
     if (existing == nullptr) co_return destination.name;
-    if (!existing->is_directory()) co_return GetTemporaryName(destination.name);
+    if (!existing->is_directory()) {
+      // The directory of a single file need not be readable, and is listed only if the file is replaced.
+      if (LeftoverFiles leftovers; destination.leftovers == nullptr && !options_.is_dry_run &&
+                                   (co_await leftovers.Load(*destination.directory, nullptr)).ok()) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await leftovers.RemoveReplacementsOf(*destination.directory, destination.name));
+      }
+      co_return MakeTemporaryName(destination.name, options_.run_id);
+    }
     const TreeInode::Entry entry{destination.name, std::move(existing)};
     ROWAN_CO_RETURN_IF_ERROR(co_await remover_.RemoveTree(*destination.directory, entry, destination.path));
     co_return destination.name;
   }
 
-  // Returns true if `name` could not be created because of an interrupted run's temporary file, which is now gone.
-  static Task<bool> RemoveStaleTemporaryFile(const Destination& destination, const std::string& name,
-                                             const Status& creation) {
-    co_return creation.code == ErrorCode::kAlreadyExists&& name != destination.name &&
-        (co_await destination.directory->Remove(name, /*is_directory=*/false)).ok();
+  // Another run may have renamed its complete copy over `file`.
+  static Task<> RemovePartialFile(TreeInode& directory, const std::string& name, const TreeInode& file) {
+    const Result<TreeInode::Pointer> found = co_await directory.LookUp(name);
+    if (found.ok() && (*found)->attributes().inode == file.attributes().inode) {
+      std::ignore = co_await directory.Remove(name, /*is_directory=*/false);
+    }
   }
 
   Task<Status> RenameToDestination(const Destination& destination, const std::string& name) {
     if (name != destination.name) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory->Rename(name, destination.name));
+      const Status status = co_await destination.directory->Rename(name, destination.name);
+      if (status.code == ErrorCode::kNotFound) {
+        co_return MakeError(ErrorCode::kConflict, "another run or program has removed the temporary file {:?}", name);
+      }
+      if (!status.ok() && !IsRetryable(status.code)) std::ignore = co_await destination.directory->Remove(name, false);
+      ROWAN_CO_RETURN_IF_ERROR(status);
     }
     RecordCopiedFile(destination);
     co_return Status();
@@ -306,11 +354,15 @@ class TreeCopier {
   CopyProgress& progress_;
   Status first_error_;
   TreeRemover remover_{options_, progress_, first_error_};
-  Semaphore file_slots_{kMaxConcurrentFiles};
-  Semaphore directory_slots_{kMaxConcurrentDirectories};
+  // Files get a quarter of the descriptors. Connections and directories have the rest, and a directory's task may
+  // descend.
+  Semaphore file_slots_{LimitConcurrency(kMaxConcurrentFiles, 4)};
+  Semaphore directory_slots_{LimitConcurrency(kMaxConcurrentDirectories, 128)};
   Semaphore buffer_bytes_{kMaxBufferedBytes};
   // An inode is forgotten at its last link.
-  absl::flat_hash_map<std::pair<uint64_t, InodeId>, HardLinkedInode> hard_linked_inodes_;
+  absl::flat_hash_map<InodeKey, HardLinkedInode> hard_linked_inodes_;
+  // The target's inodes with several links that already stand for an inode of the source.
+  absl::flat_hash_set<InodeKey> kept_linked_inodes_;
 };
 
 }  // namespace

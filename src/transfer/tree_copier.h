@@ -1,6 +1,6 @@
 // Copies a file tree, with many files and chunks in flight and bounded memory.
 //
-// A copy is resumable because it skips the inodes whose size, modification time, mode, owner and xattrs match, and an
+// A copy is resumable because it skips the inodes whose metadata, hard links and content match, and an
 // inode gets its modification time last. An existing file is never changed: its replacement is renamed over it. Names
 // that exist only in the target are kept by default, unless they are below a directory that is no longer one in the
 // source.

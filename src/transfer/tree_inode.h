@@ -16,11 +16,14 @@
 
 namespace rowan {
 
+inline constexpr uint64_t kCopyChunkBytes = 1 * kMiB;
+
 struct InodeMetadata {
   Attributes attributes;
   uint64_t file_system_id = 0;  // With `attributes.inode`, identifies the inode within its tree.
   std::string symlink_target;
   std::map<std::string, std::string> xattrs;  // Includes POSIX ACLs.
+  Status xattr_error;                         // Set if `xattrs` lacks one that this process may not read.
 };
 
 // Names an inode of the target tree for a hard link, after its TreeInode has been destroyed.
@@ -51,17 +54,28 @@ class TreeInode {
 
   // The next entries; none after the last.
   virtual Task<Result<std::vector<Entry>>> ListNextEntries() = 0;
+  // All names that `is_selected` accepts. It does not affect ListNextEntries.
+  virtual Task<Result<std::vector<std::string>>> ListNames(bool (*is_selected)(std::string_view name)) = 0;
   virtual Task<Result<Pointer>> LookUp(std::string name) = 0;
-  // An empty inode of the type in `metadata`, which Finish completes. An existing name is kAlreadyExists.
+  // An empty inode of the type in `metadata`, which Finish completes. Until then it is no more accessible than
+  // `metadata` says. An existing name is kAlreadyExists.
   virtual Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) = 0;
   virtual Task<Status> Link(std::string name, LinkTarget target) = 0;
   virtual Task<Status> Rename(std::string old_name, std::string new_name) = 0;
   virtual Task<Status> Remove(std::string name, bool is_directory) = 0;
+  // Sets the permission bits and then the owner, until Finish.
+  virtual Task<Status> RestrictAccess(uint32_t mode, uint32_t user_id) = 0;
 
-  // Regular files.
+  // Regular files. FindData and Read fail if the file has changed since its lookup.
 
   // The data ranges that start at or after `offset`, which must be below the size. It may stop before the end.
   virtual Task<Result<DataRanges>> FindData(uint64_t offset) = 0;
+  // As FindData, but a file that is fully allocated is one range.
+  Task<Result<DataRanges>> FindDataIfSparse(uint64_t offset) {
+    const uint64_t size = attributes().size;
+    if (attributes().allocated_bytes >= size) co_return DataRanges{size, {{offset, size - offset}}, size};
+    co_return co_await FindData(offset);
+  }
   // Exactly `range`, which is within the size and at most kMaxIoBytes long.
   virtual Task<Result<BufferList>> Read(ByteRange range) = 0;
   virtual Task<Status> Write(uint64_t offset, BufferList data) = 0;

@@ -4,41 +4,57 @@
 #include <unistd.h>
 
 #include "rpc/schema/audit.h"
+#include "rpc/schema/lost_data.h"
 #include "runtime/synchronization.h"
+#include "transfer/copy_permissions.h"
 
 namespace rowan {
 namespace {
 
+template <typename TypedQuery>
+Task<Result<typename TypedQuery::Answer>> RunQuery(VolumeTree& tree, TypedQuery query) {
+  // The request starts only once the window admits it.
+  const auto send = [&]() -> Task<Result<typename TypedQuery::Answer>> {
+    co_return co_await tree.reader.RunQuery(std::move(query));
+  };
+  co_return co_await tree.window.Run(send());
+}
+
 class VolumeInode final : public TreeInode {
  public:
-  VolumeInode(VolumeClient& client, ViewReader& reader, InodeMetadata metadata, bool is_open = false)
-      : TreeInode(std::move(metadata)), client_(client), reader_(reader), is_open_(is_open) {}
+  VolumeInode(VolumeTree& tree, InodeMetadata metadata, bool is_open = false)
+      : TreeInode(std::move(metadata)), tree_(tree), is_open_(is_open) {}
 
-  static Task<Result<Pointer>> Load(VolumeClient& client, ViewReader& reader, Attributes attributes,
-                                    bool is_open = false) {
+  static Task<Result<Pointer>> Load(VolumeTree& tree, Attributes attributes, bool is_open = false) {
     InodeMetadata metadata{attributes};
     if (S_ISLNK(attributes.mode)) {
-      ROWAN_CO_ASSIGN_OR_RETURN(metadata.symlink_target, co_await reader.RunQuery(ReadSymlinkQuery{attributes.inode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(metadata.symlink_target, co_await RunQuery(tree, ReadSymlinkQuery{attributes.inode}));
     }
     if (attributes.has_xattrs) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await reader.RunQuery(ListXattrsQuery{attributes.inode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await RunQuery(tree, ListXattrsQuery{attributes.inode}));
       for (const std::string& name : names) {
-        ROWAN_CO_ASSIGN_OR_RETURN(metadata.xattrs[name],
-                                  co_await reader.RunQuery(GetXattrQuery{attributes.inode, name}));
+        // As for an unprivileged user of a local file system, these do not exist.
+        if (tree.client.volume().is_root_squashed && name.starts_with("trusted.")) continue;
+        Result<std::string> value = co_await RunQuery(tree, GetXattrQuery{attributes.inode, name});
+        if (value.code() == ErrorCode::kPermissionDenied) {
+          metadata.xattr_error = value.status();
+        } else {
+          ROWAN_CO_ASSIGN_OR_RETURN(metadata.xattrs[name], std::move(value));
+        }
       }
     }
-    co_return Pointer(std::make_unique<VolumeInode>(client, reader, std::move(metadata), is_open));
+    co_return Pointer(std::make_unique<VolumeInode>(tree, std::move(metadata), is_open));
   }
 
   Task<Result<std::vector<Entry>>> ListNextEntries() override {
     DirectoryPage page;
     while (page.entries.empty() && !is_listed_) {
-      ROWAN_CO_ASSIGN_OR_RETURN(page, co_await reader_.RunQuery(ReadDirectoryQuery{id(), last_cookie_}));
+      ROWAN_CO_ASSIGN_OR_RETURN(page, co_await RunQuery(tree_, ReadDirectoryQuery{id(), last_cookie_}));
       is_listed_ = page.is_last;
     }
     std::vector<Task<Result<Pointer>>> loads;
     for (const DirectoryEntry& entry : page.entries) {
-      loads.push_back(Load(client_, reader_, entry.attributes));
+      loads.push_back(Load(tree_, entry.attributes));
       last_cookie_ = entry.cookie;
     }
     std::vector<Entry> entries;
@@ -49,10 +65,22 @@ class VolumeInode final : public TreeInode {
     co_return entries;
   }
 
+  Task<Result<std::vector<std::string>>> ListNames(bool (*is_selected)(std::string_view)) override {
+    std::vector<std::string> names;
+    for (uint64_t cookie = 0;;) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await RunQuery(tree_, ReadDirectoryQuery{id(), cookie}));
+      for (const DirectoryEntry& entry : page.entries) {
+        if (is_selected(entry.name)) names.push_back(entry.name);
+        cookie = entry.cookie;
+      }
+      if (page.is_last) co_return names;
+    }
+  }
+
   Task<Result<Pointer>> LookUp(std::string name) override {
-    if (name == ".") co_return Pointer(std::make_unique<VolumeInode>(client_, reader_, metadata()));
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, co_await reader_.RunQuery(LookupQuery{id(), std::move(name)}));
-    co_return co_await Load(client_, reader_, found);
+    if (name == ".") co_return Pointer(std::make_unique<VolumeInode>(tree_, metadata()));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, co_await RunQuery(tree_, LookupQuery{id(), std::move(name)}));
+    co_return co_await Load(tree_, found);
   }
 
   Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
@@ -60,17 +88,18 @@ class VolumeInode final : public TreeInode {
     // A later import of another tree to this path ends the import's own mark, so the empty file needs one too.
     const bool is_open = S_ISREG(expected.mode) && expected.size > 0;
     is_modified_ = true;
-    ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
-                              co_await client_.Mutate(CreateInode{.directory = id(),
-                                                                  .name = std::move(name),
-                                                                  .mode = expected.mode & ~(S_ISUID | S_ISGID),
-                                                                  .user_id = expected.user_id,
-                                                                  .group_id = expected.group_id,
-                                                                  .device = expected.device,
-                                                                  .symlink_target = metadata.symlink_target,
-                                                                  .is_open_for_writing = is_open}));
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        const MutationResult result,
+        co_await tree_.window.Run(SendMutation(CreateInode{.directory = id(),
+                                                           .name = std::move(name),
+                                                           .mode = GetCreationMode(metadata, this->metadata()),
+                                                           .user_id = expected.user_id,
+                                                           .group_id = expected.group_id,
+                                                           .device = expected.device,
+                                                           .symlink_target = metadata.symlink_target,
+                                                           .is_open_for_writing = is_open})));
     if (!result.attributes) co_return MakeError(ErrorCode::kCorrupt, "the reply to a creation has no attributes");
-    co_return co_await Load(client_, reader_, *result.attributes, is_open);
+    co_return co_await Load(tree_, *result.attributes, is_open);
   }
 
   Task<Status> Link(std::string name, LinkTarget target) override {
@@ -83,12 +112,16 @@ class VolumeInode final : public TreeInode {
     return Modify(RemoveEntry{id(), std::move(name), is_directory});
   }
 
+  Task<Status> RestrictAccess(uint32_t mode, uint32_t user_id) override {
+    return Modify(SetAttributes{.inode = id(), .mode = mode, .user_id = user_id});
+  }
+
   Task<Result<DataRanges>> FindData(uint64_t offset) override {
-    return reader_.RunQuery(FindDataQuery{id(), {offset, attributes().size - offset}});
+    return RunQuery(tree_, FindDataQuery{id(), {offset, attributes().size - offset}});
   }
 
   Task<Result<BufferList>> Read(ByteRange range) override {
-    ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await reader_.Read(id(), range));
+    ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await tree_.window.Run(SendRead(range)));
     if (data.size() == range.length) co_return data;
     co_return MakeError(ErrorCode::kCorrupt, "read of {} bytes at offset {} returned {}", range.length, range.offset,
                         data.size());
@@ -97,14 +130,18 @@ class VolumeInode final : public TreeInode {
   Task<Status> Write(uint64_t offset, BufferList data) override {
     is_modified_ = true;
     written_size_ = std::max(written_size_, offset + data.size());
-    co_return (co_await client_.Write({.inode = id(), .offset = offset}, std::move(data))).status();
+    co_return (co_await tree_.window.Run(SendWrite({.inode = id(), .offset = offset}, std::move(data)))).status();
   }
 
   Task<Status> Finish(const InodeMetadata& expected_metadata) override {
+    const Attributes& expected = expected_metadata.attributes;
     if (metadata().xattrs != expected_metadata.xattrs) {
+      // An ACL takes effect at once, and must not give its rights to the previous group.
+      if (attributes().group_id != expected.group_id) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await Modify(SetAttributes{.inode = id(), .group_id = expected.group_id}));
+      }
       ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceXattrs(expected_metadata.xattrs));
     }
-    const Attributes& expected = expected_metadata.attributes;
     const bool needs_resize = S_ISREG(expected.mode) && written_size_ != expected.size;
     const auto get_fields = [](const Attributes& value) {
       return std::tie(value.mode, value.user_id, value.group_id, value.modification_time);
@@ -131,15 +168,30 @@ class VolumeInode final : public TreeInode {
     const WriteData write{.inode = id(),
                           .final_times = FileTimes{expected.access_time, expected.modification_time},
                           .closes_file = is_open_};
-    co_return (co_await client_.Write(write, std::move(data))).status();
+    co_return (co_await tree_.window.Run(SendWrite(write, std::move(data)))).status();
   }
 
  private:
   InodeId id() const { return attributes().inode; }
 
+  // These three start their request when they are awaited, which the window delays.
+  Task<Result<MutationResult>> SendMutation(Operation operation) {
+    co_return co_await tree_.client.Mutate(std::move(operation));
+  }
+  Task<Result<MutationResult>> SendWrite(WriteData write, BufferList data) {
+    co_return co_await tree_.client.Write(write, std::move(data));
+  }
+  Task<Result<BufferList>> SendRead(ByteRange range) {
+    Result<BufferList> data = co_await tree_.reader.Read(id(), range);
+    // This is no outage, so other files can be read.
+    if (IsDataLost(data.status())) co_return MakeError(ErrorCode::kIoError, "{}", data.status());
+    co_return data;
+  }
+
   Task<Status> Modify(Operation operation) {
     is_modified_ = true;
-    co_return (co_await client_.Mutate(AddCaller(std::move(operation), geteuid(), client_.feature_version()))).status();
+    operation = AddCaller(std::move(operation), geteuid(), tree_.client.feature_version());
+    co_return (co_await tree_.window.Run(SendMutation(std::move(operation)))).status();
   }
 
   Task<Status> ReplaceXattrs(const std::map<std::string, std::string>& xattrs) {
@@ -148,12 +200,16 @@ class VolumeInode final : public TreeInode {
         ROWAN_CO_RETURN_IF_ERROR(co_await Modify(SetXattr{id(), name, "", XattrMode::kRemove}));
       }
     }
-    for (const auto& [name, value] : xattrs) ROWAN_CO_RETURN_IF_ERROR(co_await Modify(SetXattr{id(), name, value}));
+    for (const auto& [name, value] : xattrs) {
+      Status status = co_await Modify(SetXattr{id(), name, value});
+      // The limit is one of this inode, and concerns no other file.
+      if (status.code == ErrorCode::kNoSpace) status.code = ErrorCode::kTooLarge;
+      ROWAN_CO_RETURN_IF_ERROR(status);
+    }
     co_return Status();
   }
 
-  VolumeClient& client_;
-  ViewReader& reader_;
+  VolumeTree& tree_;
   bool is_open_;  // Whether the file was created with CreateInode::is_open_for_writing.
   uint64_t last_cookie_ = 0;
   bool is_listed_ = false;
@@ -163,9 +219,9 @@ class VolumeInode final : public TreeInode {
 
 }  // namespace
 
-Task<Result<TreeInode::Pointer>> OpenVolumeRoot(VolumeClient& client, ViewReader& reader) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root, co_await reader.RunQuery(GetAttributesQuery{kRootInode}));
-  co_return co_await VolumeInode::Load(client, reader, root);
+Task<Result<TreeInode::Pointer>> OpenVolumeRoot(VolumeTree& tree) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root, co_await RunQuery(tree, GetAttributesQuery{kRootInode}));
+  co_return co_await VolumeInode::Load(tree, root);
 }
 
 }  // namespace rowan

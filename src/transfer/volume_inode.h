@@ -2,12 +2,23 @@
 #pragma once
 
 #include "client/volume_client.h"
+#include "transfer/request_window.h"
 #include "transfer/tree_inode.h"
 
 namespace rowan {
 
-// The root directory, or the file of a block volume. Reads use `reader`, and changes `client`. Looking up "." in a
+// It must outlive its inodes. Reads use `reader`, and changes `client`.
+struct VolumeTree {
+  VolumeTree(VolumeClient& volume_client, ViewReader& view_reader, ServerPool& pool)
+      : client(volume_client), reader(view_reader), window(pool.runtime(), pool.options().io_timeout) {}
+
+  VolumeClient& client;
+  ViewReader& reader;
+  RequestWindow window;
+};
+
+// The root directory, or the file of a block volume. Looking up "." in a
 // directory returns that directory.
-Task<Result<TreeInode::Pointer>> OpenVolumeRoot(VolumeClient& client, ViewReader& reader);
+Task<Result<TreeInode::Pointer>> OpenVolumeRoot(VolumeTree& tree);
 
 }  // namespace rowan

@@ -86,8 +86,9 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
 // must not read the round's partial content.
 bool WasRelinkedByDiscardedRound(const OperationContext& context, const Revert& revert, InodeId id) {
   LiveVolume& volume = context.volume;
-  if (context.feature_version < kFeatureVersion4 || revert.target != volume.header.backup.visible_snapshot)
+  if (context.feature_version < kFeatureVersion4 || revert.target != volume.header.backup.visible_snapshot) {
     return false;
+  }
   const Inode* visible = volume.map.Find<Inode>(revert.target, id);
   return visible != nullptr && !visible->is_freed && IsLinked(volume.map.Find<Inode>(revert.source, id));
 }
@@ -155,8 +156,9 @@ Status FinishRevert(const OperationContext& context, const Revert& revert) {
   // A mirror must equal its source.
   if (!revert.next_mirror || !has_feature_version_4) KeepBlockVolumeSize(volume);
   // The commands describe a former source. The volume has had grants and releases of its own since.
-  if (revert.is_demotion && has_feature_version_4)
+  if (revert.is_demotion && has_feature_version_4) {
     volume.store().Delete(volume.MakeKey(VolumeTable::kRecoveryCommands));
+  }
   const UnfinishedList* unfinished = volume.map.Find<UnfinishedList>(revert.target, InodeId());
   ReplaceImportMarks(volume, unfinished != nullptr ? unfinished->files : std::vector<UnfinishedFile>());
   volume.map.history().RemoveSnapshotReference(revert.source);
