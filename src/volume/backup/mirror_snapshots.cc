@@ -8,7 +8,7 @@ namespace {
 
 // It stays restorable for a day, even if the source has purged its own.
 void DeleteCopy(const OperationContext& context, const std::string& name) {
-  std::ignore = SetSnapshotDeleted(context.volume, {.name = name, .is_deleted = true}, context.time);
+  std::ignore = SetSnapshotDeleted(context, {.name = name, .is_deleted = true});
 }
 
 // In `local_versions`, Version() stands for the live volume.

@@ -43,6 +43,17 @@ void PurgeSnapshot(LiveVolume& volume, const NamedSnapshot& snapshot) {
   ++volume.header.version;
 }
 
+// Keeps the deleted `snapshot` restorable, under a name that a command accepts.
+void SaveUnderFreeName(LiveVolume& volume, NamedSnapshot snapshot) {
+  constexpr size_t kMaxPrefixBytes = 48;
+  const std::string prefix = snapshot.name.substr(0, kMaxPrefixBytes);
+  uint64_t number = 0;
+  do {
+    snapshot.name = fmt::format("{}.deleted-{}", prefix, ++number);
+  } while (FindNamedSnapshot(volume, snapshot.name, /*is_deleted=*/true) || FindNamedSnapshot(volume, snapshot.name));
+  SaveNamedSnapshot(volume, snapshot, /*is_deleted=*/true);
+}
+
 bool MayChangeSnapshot(const SetSnapshotDeletedCommand& command, const NamedSnapshot& snapshot) {
   return command.client_name.empty() || command.client_name == snapshot.client_name;
 }
@@ -148,7 +159,8 @@ Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& comm
   return {};
 }
 
-Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& command, WallTime time) {
+Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDeletedCommand& command) {
+  LiveVolume& volume = context.volume;
   VolumeHeader& header = volume.header;
   const std::string source_key = MakeSnapshotKey(volume, command.name, !command.is_deleted);
   const std::string target_key = MakeSnapshotKey(volume, command.name, command.is_deleted);
@@ -162,7 +174,13 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& c
   if (target && !command.is_deleted) {
     return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", command.name);
   }
-  std::optional<NamedSnapshot> displaced = target;
+  const bool renames_target = target && context.feature_version >= kFeatureVersion4;
+  if (renames_target && !MayChangeSnapshot(command, *target)) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "this would rename the deleted snapshot {:?}, which client {:?} did not create", target->name,
+                     command.client_name);
+  }
+  std::optional<NamedSnapshot> displaced = renames_target ? std::nullopt : target;
   if (!displaced && command.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
     displaced = std::ranges::min(LoadNamedSnapshots(volume, /*lists_deleted=*/true), {}, [&](const auto& snapshot) {
       return std::pair(!MayChangeSnapshot(command, snapshot), snapshot.deletion_time);
@@ -176,7 +194,8 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& c
   if (displaced) {
     PurgeSnapshot(volume, *displaced);
   }
-  source->deletion_time = command.is_deleted ? time : WallTime();
+  if (renames_target && (!displaced || displaced->name != target->name)) SaveUnderFreeName(volume, *target);
+  source->deletion_time = command.is_deleted ? context.time : WallTime();
   volume.store().Delete(source_key);
   volume.store().Put(target_key, EncodeToString(*source));
   --(command.is_deleted ? header.snapshot_name_count : header.deleted_snapshot_count);

@@ -37,7 +37,7 @@ Version AddNamedSnapshot(const OperationContext& context, NamedSnapshot snapshot
 Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotCommand& command);
 // kNotFound if the name does not exist.
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& command);
-Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& command, WallTime time);
+Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDeletedCommand& command);
 // Ends the deleted snapshots that were deleted at least `min_age` before `time`.
 void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age);
 Status PurgeDeletedSnapshot(LiveVolume& volume, const std::string& name);

@@ -23,13 +23,14 @@ constexpr size_t kMaxRequestOutcomes = 1024;
 class CommandExecutor {
  public:
   CommandExecutor(LiveShard& shard, const ShardCommand& command)
-      : shard_(shard), time_(command.time), feature_version_(command.feature_version) {}
+      : shard_(shard), time_(command.time), feature_version_(command.feature_version), term_(command.leader_term) {}
 
   // As Execute, but an operation with a request id that has applied before returns its first outcome.
   template <typename T>
   Result<typename T::Response> ExecuteOnce(const T& operation);
 
  private:
+  Result<LiveVolume*> BeginVolumeChange(VolumeId id);
   Result<CommitResponse> Execute(const CommitCommand& command);
   OperationResult ExecuteMutation(const Mutation& mutation, const CommitCommand& command, Status admission);
   Status ExecuteRelocation(const Relocation& relocation, Generation generation);
@@ -58,14 +59,21 @@ class CommandExecutor {
   Result<ArrivalState> Execute(const ReceiveVolumeCommand& command) { return ShardMigrations(shard_).Execute(command); }
   template <BackupCommand T>
   Result<typename T::Response> Execute(const T& command) {
-    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
     return ApplyBackupCommand({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
   }
 
   LiveShard& shard_;
   const WallTime time_;
   const FeatureVersion feature_version_;
+  const Term term_;
 };
+
+Result<LiveVolume*> CommandExecutor::BeginVolumeChange(VolumeId id) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume* const found, shard_.FindVolumeForUpdate(id));
+  found->header.version_history.RecordLeader(shard_.group, term_, time_, found->header.version);
+  return found;
+}
 
 template <typename T>
 Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
@@ -109,7 +117,7 @@ Result<CommitResponse> CommandExecutor::Execute(const CommitCommand& command) {
 
 OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const CommitCommand& command,
                                                  Status admission) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(mutation.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(mutation.volume));
   const auto* write = std::get_if<WriteData>(&mutation.operation);
   // This also refuses a write without payload, which a gateway sends only to learn the result of an earlier attempt.
   if (admission.ok() && write != nullptr) {
@@ -127,7 +135,7 @@ OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const
 
 Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generation generation) {
   const ObjectId& object = relocation.payload.range.object;
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(object.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(object.volume));
   ROWAN_RETURN_IF_ERROR(shard_.lifecycle.CheckCommittable(generation, object));
   return ApplyRelocation(*volume, relocation, feature_version_);
 }
@@ -160,6 +168,7 @@ Result<Empty> CommandExecutor::Execute(const CreateShardVolumeCommand& command) 
   }
   if (shard_.store.Get(Key(Table::kMovedVolumes, id))) return Empty();
   VolumeHeader header{.is_block = command.block_size_bytes > 0, .usage = {.quota_bytes = command.quota_bytes}};
+  if (term_) header.version_history = {shard_.group, term_};
   if (command.mirror_source) {
     header.backup.mirror = {.source_volume = command.mirror_source, .source_time = time_};
   }
@@ -180,12 +189,12 @@ Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
 }
 
 Result<Empty> CommandExecutor::Execute(const SetUserQuotaCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   return ConvertToResult(SetUserQuota(*volume, command));
 }
 
 Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume->header));
   Cached<Inode>& root = volume->map.Load<Inode>(kRootInode);
   if (const std::optional<uint64_t> size = command.block_size_bytes) {
@@ -206,66 +215,67 @@ Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeCommand& command) 
 }
 
 Result<Empty> CommandExecutor::Execute(const HoldVolumeCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   return ConvertToResult(BeginHold(*volume, command));
 }
 
 Result<Empty> CommandExecutor::Execute(const ResumeVolumeCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   EndHold(*volume, command.hold_id);
   return Empty();
 }
 
 Result<SnapshotInfo> CommandExecutor::Execute(const CreateSnapshotCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   return CreateNamedSnapshot({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
 }
 
 Result<Empty> CommandExecutor::Execute(const DeleteSnapshotCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   return ConvertToResult(DeleteNamedSnapshot(*volume, command));
 }
 
 Result<Empty> CommandExecutor::Execute(const SetSnapshotDeletedCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
-  ROWAN_RETURN_IF_ERROR(SetSnapshotDeleted(*volume, command, time_));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  ROWAN_RETURN_IF_ERROR(
+      SetSnapshotDeleted({.volume = *volume, .time = time_, .feature_version = feature_version_}, command));
   if (!command.is_deleted && feature_version_ >= kFeatureVersion4) KeepRestoredCopy(*volume, command.name);
   return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const PurgeDeletedSnapshots& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   PurgeSnapshots(*volume, time_, command.min_age);
   return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const AcceptUnfinishedCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume->header));
   return ConvertToResult(AcceptUnfinished(*volume, command));
 }
 
 Result<Empty> CommandExecutor::Execute(const BreakWriteLeaseCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   BreakWriteLease(*volume, command, feature_version_);
   return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const ExpireSessions& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   ++volume->header.version;
   for (const SessionId session : command.sessions) EndSession(*volume, session);
   return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const ExpireAuditRecords& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   DropAuditRecords(volume->header.audit, time_);
   return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const FreeUnlinkedInodes& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   BeginInodeSweep(*volume, command);
   return Empty();
 }
@@ -286,7 +296,7 @@ Empty CommandExecutor::Execute(const ReclaimRecords&) {
 }
 
 Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.target.volume));
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.target.volume));
   ObjectLifecycle& lifecycle = shard_.lifecycle;
   ROWAN_RETURN_IF_ERROR(lifecycle.CheckGeneration(command.node, command.target.generation));
   ROWAN_RETURN_IF_ERROR(lifecycle.CheckCommittable(command.target.generation, command.target));
