@@ -5,7 +5,7 @@ import pytest
 from harness import CommandError, wait_until
 
 
-def test_deleted_snapshot_can_be_restored_until_gc(shots_cluster):
+def test_deleted_snapshot_can_be_restored_until_it_is_purged(shots_cluster):
     cluster = shots_cluster
     frame = cluster.mount("shots").path / "frame"
     frame.write_text("old")
@@ -29,6 +29,8 @@ def test_deleted_snapshot_can_be_restored_until_gc(shots_cluster):
 
     cluster.run("snapshot", "delete", "shots", "monday")
     cluster.run("gc")
+    assert len(cluster.run_json("snapshot", "list", "shots", "--deleted")) == 1
+    cluster.run("gc", "--purge-deleted-snapshots")
     with pytest.raises(CommandError, match="no deleted snapshot"):
         cluster.run("snapshot", "restore", "shots", "monday")
 
@@ -44,7 +46,7 @@ def test_mounted_snapshot_outlives_its_deletion_and_protects_its_volume(shots_cl
     with pytest.raises(CommandError, match="is mounted"):
         cluster.run("volume", "delete", "shots")
     cluster.run("snapshot", "delete", "shots", "monday")
-    assert cluster.run_json("gc")["deleted_bytes"] == 0
+    assert cluster.run_json("gc", "--purge-deleted-snapshots")["deleted_bytes"] == 0
     assert (reader.path / "frame").read_bytes() == content
     reader.stop()
     cluster.run("gc")
@@ -62,11 +64,43 @@ def test_purge_does_not_take_a_live_volume_for_its_deleted_namesake(shots_cluste
     assert shots_cluster.run_json("volume", "list", "--deleted") == []
 
 
+def test_delete_with_purge_is_no_way_to_purge_a_deleted_volume(shots_cluster):
+    """Otherwise it would take the live namesake of a deleted volume that has just expired."""
+    shots_cluster.run("volume", "delete", "shots")
+    with pytest.raises(CommandError, match="rowan volume purge shots"):
+        shots_cluster.run("volume", "delete", "shots", "--purge")
+    shots_cluster.run("volume", "restore", "shots")
+
+
+def test_deleted_snapshots_of_one_name_can_all_be_restored(shots_cluster):
+    versions = []
+    for _ in range(3):
+        versions.append(shots_cluster.run_json("snapshot", "create", "shots", "daily")["version"])
+        shots_cluster.run("snapshot", "delete", "shots", "daily")
+    names = [entry["name"] for entry in shots_cluster.run_json("snapshot", "list", "shots", "--deleted")]
+    assert names == ["daily.deleted-1", "daily.deleted-2", "daily"]
+    for name in names:
+        shots_cluster.run("snapshot", "restore", "shots", name)
+    assert [entry["version"] for entry in shots_cluster.run_json("snapshot", "list", "shots")] == versions
+
+
+def test_reused_name_leads_to_the_new_volume(shots_cluster):
+    root = shots_cluster.mount("--all").path
+    for index in range(3):
+        (root / "shots/first").touch()
+        shots_cluster.run("volume", "delete", "shots", "--force")
+        shots_cluster.run("volume", "restore", "shots", f"archive-{index}")
+        shots_cluster.run("volume", "create", "shots")
+        assert not (root / "shots/first").exists()
+
+
 def test_purge_takes_a_deleted_snapshot(shots_cluster):
     for name in ("monday", "tuesday"):
         shots_cluster.run("snapshot", "create", "shots", name)
         shots_cluster.run("snapshot", "delete", "shots", name)
-    shots_cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+    with pytest.raises(CommandError, match="rowan snapshot purge"):
+        shots_cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+    shots_cluster.run("snapshot", "purge", "shots", "monday")
     assert shots_cluster.run_json("snapshot", "list", "shots") == []
     assert [entry["name"] for entry in shots_cluster.run_json("snapshot", "list", "shots", "--deleted")] == ["tuesday"]
 

@@ -101,7 +101,7 @@ def test_snapshot_grant_covers_one_volume_and_only_own_snapshots(cluster, run_pi
         run_pipeline("snapshot", verb, "assets", "job-1")
     assert_refused(run_pipeline, {
         "snapshot create secret": "no snapshot grant", "snapshot delete assets backup": "did not create",
-        "snapshot delete assets reused": "would purge", "snapshot delete assets backup --purge": "administrator",
+        "snapshot delete assets reused": "would rename", "snapshot delete assets backup --purge": "administrator",
         "volume revert assets backup": "administrator"})
     assert [entry["name"] for entry in run_pipeline("snapshot", "list", "assets")] == ["backup", "reused", "job-1"]
     assert [entry["name"] for entry in run_pipeline("snapshot", "list", "assets", "--deleted")] == ["reused"]

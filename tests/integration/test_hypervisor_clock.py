@@ -3,6 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
 from mount_support import run
 
 # A preloaded mock of a KVM guest. It has the PTP device DIRECTORY/ptp/null, which is /dev/null, and its CLOCK_BOOTTIME
@@ -40,9 +42,12 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-def test_lease_expires_while_the_machine_is_paused(shots_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("clock_name", ["KVM virtual PTP", pytest.param("another clock", marks=pytest.mark.xfail(
+    reason="KB18: a paused guest without a hypervisor's clock uses an expired lease", raises=AssertionError,
+    strict=False))])
+def test_lease_expires_while_the_machine_is_paused(shots_cluster, tmp_path, monkeypatch, clock_name):
     (tmp_path / "ptp/null").mkdir(parents=True)
-    (tmp_path / "ptp/null/clock_name").write_text("KVM virtual PTP\n")
+    (tmp_path / "ptp/null/clock_name").write_text(f"{clock_name}\n")
     run("gcc", "-shared", "-fPIC", f'-DDIRECTORY="{tmp_path}"', "-o", tmp_path / "guest.so", "-xc", "-",
         input=MOCK_GUEST_SOURCE, text=True)
     writer = shots_cluster.mount("shots", "--gateway", "gateway-1")

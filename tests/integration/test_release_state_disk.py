@@ -87,3 +87,23 @@ def test_release_mount_outlasts_its_state_disk(fuse, state_disk, create_cluster,
     os.kill(pid, 0)
     if inject_fault is not fail_disk:
         wait_until(lambda: floor_path.read_bytes() != old_floor, "the new floor is saved")
+
+
+@pytest.mark.xfail(reason="KB19: `current` advances although the floor cannot be saved, so a reboot forgets it",
+                   raises=AssertionError)
+def test_release_that_was_read_is_in_the_durable_floor(fuse, state_disk, create_cluster, request):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    cluster.run("volume", "create", "assets")
+    cluster.run("release", "publish", "assets")
+    root = cluster.root / "assets"
+    root.mkdir()
+    arguments = ["release", "mount", "assets", root, "--io-timeout", 3]
+    client = Client(root, state_disk / "state", cluster.config, arguments, is_mount=True)
+    client.start()
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", root], check=True))
+    os.readlink(root / "current")
+    floor_path = client.state_directory / "channel-assets"
+    old_floor = floor_path.read_bytes()
+    with freeze_disk(state_disk), contextlib.suppress(OSError):
+        cluster.run("release", "publish", "assets")
+        assert os.readlink(root / "current") == "releases/1" or floor_path.read_bytes() != old_floor

@@ -103,13 +103,14 @@ TEST_F(DelayedDuplicateTest, AttachDoesNotFenceALaterAttachment) {
 }
 
 TEST_F(DelayedDuplicateTest, ExclusiveOpenDoesNotFenceTheSessionOfItsRetry) {
-  const Mutation first = MakeMutation(OpenSession{"host-b", {}, true, true});
-  ASSERT_TRUE(Commit(first).ok());
+  TestShard shard({}, {.block_size_bytes = kMiB});
+  const Mutation first = shard.MakeMutation(OpenSession{"host-b", {}, true, true});
+  ASSERT_TRUE(shard.Commit(first).ok());
   Mutation retry = first;
-  retry.floor = GetVersion();
-  session = Commit(retry)->session;
-  EXPECT_EQ(Commit(first).code(), ErrorCode::kConflict);
-  EXPECT_TRUE(Mutate(CreateInode{kRootInode, "file", S_IFREG}).ok());
+  retry.floor = shard.GetVersion();
+  shard.session = shard.Commit(retry)->session;
+  EXPECT_EQ(shard.Commit(first).code(), ErrorCode::kConflict);
+  EXPECT_TRUE(shard.Mutate(WriteData{kRootInode, 0, false, shard.MakePayload(512)}).ok());
 }
 
 TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateAVolumeThatMoves) {

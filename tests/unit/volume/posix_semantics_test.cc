@@ -206,6 +206,7 @@ TEST_F(PosixSemanticsTest, ExpiredSessionLosesItsLocksAndCannotWrite) {
 }
 
 TEST_F(PosixSemanticsTest, ExclusiveWriterFencesEarlierSessionsPermanently) {
+  feature_version = kFeatureVersion3;  // Later, only a block volume has exclusive sessions.
   const SessionId exclusive = Mutate(OpenSession{"host-b", {}, true, true})->session;
   EXPECT_EQ(Mutate(SetAttributes{file_}).code(), ErrorCode::kReadOnly);
   EXPECT_EQ(Mutate(OpenSession{"host-c", {}, true}).code(), ErrorCode::kBusy);

@@ -119,7 +119,28 @@ TEST_F(QuotaTest, ReservedBytesAreRecalledAndNotGrantedAgainMeanwhile) {
   EXPECT_EQ(Append(file.inode, 1), ErrorCode::kQuotaExceeded);
 }
 
+TEST_F(QuotaTest, BrokenLeaseKeepsItsRoomUntilItsSessionEnds) {
+  SetVolumeQuota(kMiB);
+  SetUserQuota(kArtist, kMiB);
+  LeasedFile file = CreateLeasedFile();
+  ASSERT_EQ(file.limit_bytes, kMiB / 4);
+  ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, file.inode, file.epoch}).ok());
+  const SessionId holder = std::exchange(session, OpenWriter("other"));
+  const InodeId other_file = CreateOwnedFile(kArtist);
+  Reopen();
+  EXPECT_EQ(Append(other_file, kMiB / 4 * 3), ErrorCode::kOk);
+  EXPECT_EQ(Append(other_file, 1), ErrorCode::kIoError);
+  const SessionId other = std::exchange(session, holder);
+  EXPECT_EQ(AppendBuffered(file, kMiB / 8), ErrorCode::kOk);
+  EXPECT_EQ(file.limit_bytes, 0);
+  ASSERT_TRUE(Apply(ExpireSessions{kVolume, {holder}}).ok());
+  session = other;
+  EXPECT_EQ(Append(other_file, kMiB / 8), ErrorCode::kOk);
+  EXPECT_EQ(Append(other_file, 1), ErrorCode::kQuotaExceeded);
+}
+
 TEST_F(QuotaTest, BrokenLeaseReservesNothingAndItsLateWritesNeedRoom) {
+  feature_version = kFeatureVersion3;
   SetVolumeQuota(kMiB);
   LeasedFile file = CreateLeasedFile();
   ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, file.inode, file.epoch}).ok());
@@ -131,6 +152,7 @@ TEST_F(QuotaTest, BrokenLeaseReservesNothingAndItsLateWritesNeedRoom) {
 }
 
 TEST_F(QuotaTest, LateWritesDoNotUseTheRoomOfAnotherAllowance) {
+  feature_version = kFeatureVersion3;
   SetUserQuota(kArtist, kMiB);
   LeasedFile broken = CreateLeasedFile();
   ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, broken.inode, broken.epoch}).ok());
