@@ -26,7 +26,7 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
   for (ListVolumeObjectsRequest request{volume.group, volume.id};;) {
     ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, admin_.CallShard(request));
     if (page.empty() || suspects.size() >= kMaxSuspectCount) {
-      ROWAN_RETURN_IF_ERROR(ConfirmSuspects(volume.group, std::exchange(suspects, {}), report));
+      ROWAN_RETURN_IF_ERROR(ConfirmSuspects(volume, std::exchange(suspects, {}), report));
     }
     if (page.empty()) break;
     request.after = page.back().object;
@@ -73,19 +73,22 @@ void ObjectChecker::CountConclusive(std::vector<Inspection>& inspections, Volume
   });
 }
 
-Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> suspects, VolumeCheckReport& report) {
+Status ObjectChecker::ConfirmSuspects(const VolumeInfo& volume, std::vector<Inspection> suspects,
+                                      VolumeCheckReport& report) {
   std::vector<PlacementGroup> inspected_groups;
   for (size_t count = 0; count < kConfirmationCount && !suspects.empty(); ++count) {
     if (count > 0) admin_.runtime().Run(admin_.runtime().Sleep(kConfirmationInterval));
     ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
     inspected_groups = admin_.topology().placement_groups;
     admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), suspects));
-    ROWAN_RETURN_IF_ERROR(RemoveUnreferenced(shard, suspects));
+    ROWAN_RETURN_IF_ERROR(RemoveUnreferenced(volume.group, suspects));
+    // A shard that the volume has left refers to none of its objects either, and fails this request.
+    ROWAN_RETURN_IF_ERROR(admin_.CallShard(ListVolumeObjectsRequest{volume.group, volume.id}));
     CountConclusive(suspects, report);
   }
   if (suspects.empty()) return {};
   ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
-  AuditObjectsRequest audit{shard};
+  AuditObjectsRequest audit{volume.group};
   for (const Inspection& suspect : suspects) {
     const PlacementGroupId id = suspect.usage.object.placement.group();
     const PlacementGroup* group = FindPlacementGroup(admin_.topology(), id);

@@ -92,8 +92,22 @@ Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Reque
     refusal = AuthorizeSources(replica_.state(), peer.name, request);
   }
   if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
-  // A request without a channel fails when it applies. It records the id, so that no delayed duplicate can succeed
-  // after this refusal; and if this is itself a duplicate of an accepted request, it returns that success.
+  co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
+}
+
+template <typename Request, NodeState kState>
+Task<Result<Empty>> AdminHandlers::HandleNodeStateChange(const PeerIdentity& peer, Request request) {
+  const Semaphore::Permit permit = co_await node_mutex_.Acquire();
+  Status refusal = co_await CheckNodeMayLeave(replica_, monitor_, request.name, kState);
+  if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
+  if (IsRetryable(refusal.code)) co_return refusal;
+  co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
+}
+
+// A request without a channel or a name fails when it applies. It records the id, so that no delayed duplicate can
+// succeed after this refusal; and if this is itself a duplicate of an accepted request, it returns that success.
+template <typename Request>
+Task<Result<Empty>> AdminHandlers::RecordRefusal(const PeerIdentity& peer, Request request, Status refusal) {
   const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(Request{request.request_id}), peer.name);
   if (outcome.ok()) co_return Empty();
   LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), refusal);
@@ -263,7 +277,7 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
-  register_mutations.operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, MoveVolumeRequest,
+  register_mutations.operator()<DeleteVolumeRequest, MoveVolumeRequest,
                                 SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest, SetRetentionRequest,
                                 DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleCreateVolume);
@@ -275,6 +289,8 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandlePublish<PublishReleaseRequest>);
   server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
+  server.Register(this, &AdminHandlers::HandleNodeStateChange<DrainNodeRequest, NodeState::kDraining>);
+  server.Register(this, &AdminHandlers::HandleNodeStateChange<RemoveNodeRequest, NodeState::kRemoved>);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);
   server.Register(this, &AdminHandlers::HandleMutation<SetRateLimitRequest>);
   server.Register(this, &AdminHandlers::HandlePurgeVolume);

@@ -30,6 +30,11 @@ class AdminHandlers {
   // For a publish or a rollback.
   template <typename Request>
   Task<Result<Empty>> HandlePublish(const PeerIdentity& peer, Request request);
+  // For a drain or a removal.
+  template <typename Request, NodeState kState>
+  Task<Result<Empty>> HandleNodeStateChange(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<Empty>> RecordRefusal(const PeerIdentity& peer, Request request, Status refusal);
   Task<Result<VolumeInfo>> HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request);
   Task<Result<VolumeInfo>> HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request);
   // Whether `redundancy` may be logged.
@@ -62,6 +67,8 @@ class AdminHandlers {
   RetirementController& retirement_;
   // Each publish is resolved against a state that includes the previous one.
   Semaphore publish_mutex_{1};
+  // Likewise each drain or removal.
+  Semaphore node_mutex_{1};
 };
 
 }  // namespace rowan

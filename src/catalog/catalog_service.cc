@@ -67,7 +67,8 @@ Task<Result<StoreFills>> CatalogService::State::HandleGetStoreFills(const PeerId
     const NodeReport* report = monitor.FindRecentReport(id);
     if (node.kind == NodeKind::kStore && node.state == NodeState::kActive && report != nullptr &&
         report->nominal_capacity_bytes != 0) {
-      fills.stores.push_back({id, report->used_bytes, report->nominal_capacity_bytes, report->capacity_bytes});
+      fills.stores.push_back(
+          {id, report->used_bytes, report->nominal_capacity_bytes, report->capacity_bytes, report->is_disk_unwritable});
     }
   }
   std::set<GroupId> shards;

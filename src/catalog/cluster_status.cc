@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "catalog/catalog_commands.h"
 #include "catalog/diagnosis.h"
 #include "catalog/fence_inheritance.h"
+#include "catalog/node_dependencies.h"
 #include "catalog/placement.h"
 #include "catalog/volume_diagnosis.h"
+#include "cluster/topology_change.h"
 
 namespace rowan {
 namespace {
@@ -60,9 +63,14 @@ void AddGroups(const CatalogReplica& replica, const Observations& observations, 
   for (const auto& [id, group] : state.topology.groups) {
     GroupOverview& overview = status.groups.emplace_back(GroupOverview{group, {.group = id}, volume_counts[id]});
     const auto find_report = [&](NodeId node) { return observations.FindReport(node); };
+    // A draining server is no longer a desired member, but may still lead.
+    GroupInfo candidates = group;
+    for (const NodeStatus& node : status.nodes) {
+      if (node.info.state == NodeState::kDraining) candidates.members.push_back({node.info.id});
+    }
     if (id == kCatalogGroup) {
       overview.status = replica.group().GetStatus();
-    } else if (const GroupStatus* leader_status = FindLeaderStatus(group, find_report)) {
+    } else if (const GroupStatus* leader_status = FindLeaderStatus(candidates, find_report)) {
       overview.status = *leader_status;
     }
   }
@@ -80,10 +88,8 @@ void CountPlacementGroupStates(const Topology& topology, const Observations& obs
   }
 }
 
-}  // namespace
-
-Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor,
-                                                 GetClusterStatusRequest request) {
+Task<Result<Observations>> ObserveNodes(CatalogReplica& replica, const NodeMonitor& monitor, bool checks_nodes,
+                                        bool checks_volumes) {
   ROWAN_CO_RETURN_IF_ERROR(co_await replica.ConfirmLeadership());
   Observations observations;
   TaskGroup checks;
@@ -93,21 +99,58 @@ Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMo
     if (heartbeat != nullptr) observations.checks[id] = {heartbeat->report};
     if (heartbeat == nullptr || !heartbeat->topology_version) observations.nodes_without_topology.insert(id);
     // Waiting for a node that is known to be down would only delay the answer.
-    if (request.checks_nodes && (node.is_live || heartbeat != nullptr)) {
+    if (checks_nodes && (node.is_live || heartbeat != nullptr)) {
       checks.Spawn(CheckNode(replica, monitor, node, observations));
     }
   }
-  if (request.checks_nodes || request.checks_volumes) {
+  if (checks_volumes) {
     checks.Spawn(DiagnoseVolumes(replica, kNodeCheckDuration, observations.volume_problems));
   }
   co_await checks.Join();
   ROWAN_CO_RETURN_IF_ERROR(replica.CheckLeadership());
+  co_return observations;
+}
 
+ClusterStatus SummarizeObservations(const CatalogReplica& replica, NodeMonitor& monitor,
+                                    const Observations& observations) {
   const Topology& topology = replica.state().topology;
   ClusterStatus status{.topology_version = topology.version, .available_bytes = monitor.UpdateAvailableBytes()};
   AddNodes(topology, monitor, observations, status);
   AddGroups(replica, observations, status);
   CountPlacementGroupStates(topology, observations, status);
+  return status;
+}
+
+}  // namespace
+
+Task<Status> CheckNodeMayLeave(CatalogReplica& replica, NodeMonitor& monitor, std::string name, NodeState state) {
+  const NodeInfo* node = FindNodeByName(replica.state().topology, name);
+  // The last heartbeat of a voter does not show that it has just failed.
+  const bool checks_nodes = node != nullptr && node->kind == NodeKind::kMeta && state == NodeState::kRemoved;
+  ROWAN_CO_ASSIGN_OR_RETURN(const Observations observations,
+                            co_await ObserveNodes(replica, monitor, checks_nodes, /*checks_volumes=*/false));
+  const Topology& topology = replica.state().topology;
+  ROWAN_CO_RETURN_IF_ERROR(PlanNodeStateChange(topology, name, state));
+  const NodeId id = FindNodeByName(topology, name)->id;
+  const ClusterStatus status = SummarizeObservations(replica, monitor, observations);
+  const NodeDependencies dependencies(status, observations.ListDownNodes(topology));
+  co_return state == NodeState::kRemoved ? dependencies.CheckRemoval(id) : dependencies.CheckDrain(id);
+}
+
+Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor,
+                                                 GetClusterStatusRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const Observations observations,
+      co_await ObserveNodes(replica, monitor, request.checks_nodes, request.checks_nodes || request.checks_volumes));
+  ClusterStatus status = SummarizeObservations(replica, monitor, observations);
+  // The commands of version 0.3 end the drain of a store by this count alone.
+  const NodeDependencies dependencies(status, observations.ListDownNodes(replica.state().topology));
+  for (NodeStatus& node : status.nodes) {
+    if (node.info.kind == NodeKind::kStore && node.info.state == NodeState::kDraining &&
+        !observations.IsDown(node.info)) {
+      node.placement_group_count = dependencies.CountDependentGroups(node.info.id);
+    }
+  }
   status.findings = DiagnoseCluster(replica.state(), observations, status);
   for (const Problem& problem : status.findings) {
     if (problem.severity > Severity::kNotice) status.problems.push_back(problem.description);

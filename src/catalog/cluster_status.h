@@ -9,4 +9,7 @@ namespace rowan {
 Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor,
                                                  GetClusterStatusRequest request);
 
+// Ok if the node `name` may change to `state` now, which is kDraining or kRemoved, by the topology and by its reports.
+Task<Status> CheckNodeMayLeave(CatalogReplica& replica, NodeMonitor& monitor, std::string name, NodeState state);
+
 }  // namespace rowan

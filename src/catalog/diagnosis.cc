@@ -4,6 +4,7 @@
 
 #include "base/quantities.h"
 #include "catalog/catalog_commands.h"
+#include "catalog/node_dependencies.h"
 #include "catalog/node_monitor.h"
 #include "catalog/placement.h"
 #include "cluster/slow_nodes.h"
@@ -62,7 +63,9 @@ class Diagnosis {
   const NodeInfo& GetNode(NodeId id) const { return state_.topology.nodes.at(id); }
 
   // It names `node remove` only if that would succeed.
-  std::string GetAdviceForDownNode(const std::string& name) const {
+  std::string GetAdviceForDownNode(const NodeInfo& node) const {
+    const std::string& name = node.name;
+    if (!dependencies_.CheckRemoval(node.id).ok()) return "start it";
     const Result<TopologyChange> removal = PlanNodeStateChange(observed_topology_, name, NodeState::kRemoved);
     if (removal.ok()) return fmt::format("start it, or run `rowan node remove {}`", name);
     if (removal.code() == ErrorCode::kBusy) return "start it";
@@ -124,7 +127,7 @@ class Diagnosis {
   void CheckNode(const NodeStatus& node) {
     const std::string& name = node.info.name;
     if (node.is_fenced) AddProblem(kNotice, "{0} accepts no writes until you run `rowan gateway unfence {0}`", name);
-    if (node.info.state == NodeState::kDraining && node.placement_group_count == 0) {
+    if (node.info.state == NodeState::kDraining && dependencies_.CountDependentGroups(node.info.id) == 0) {
       AddProblem(kNotice, "{0} has been taken out of service; finish with `rowan node remove {0}`", name);
     }
     const auto error = observations_.check_errors.find(node.info.id);
@@ -132,11 +135,12 @@ class Diagnosis {
     const NodeReport* report = observations_.FindReport(node.info.id);
     if (report == nullptr) {
       if (has_error) {
-        return AddProblem(kDegraded, "{} does not answer ({}); {}", name, error->second, GetAdviceForDownNode(name));
+        return AddProblem(kDegraded, "{} does not answer ({}); {}", name, error->second,
+                          GetAdviceForDownNode(node.info));
       }
       if (!node.has_reported && node.info.is_live) return AddProblem(kDegraded, "{} has not reported yet", name);
       return AddProblem(kDegraded, "{} has been silent for at least {:.0f} s; {}", name,
-                        ConvertToSeconds(node.report_age), GetAdviceForDownNode(name));
+                        ConvertToSeconds(node.report_age), GetAdviceForDownNode(node.info));
     }
     if (has_error) {
       AddProblem(kDegraded,
@@ -219,7 +223,7 @@ class Diagnosis {
                  "unreadable; start those stores",
                  critical_count, group_count);
     }
-    if (const size_t count = CountDownFailureDomains(observed_topology_); count > 1) {
+    if (const size_t count = CountDownFailureDomains(observed_topology_); count > kMaxRepairedDomainCount) {
       AddProblem(kDegraded, "{} failure domains are down, so no store is replaced automatically; start the stores",
                  count);
     } else if (degraded_count > 0) {
@@ -276,6 +280,7 @@ class Diagnosis {
   const ClusterStatus& status_;
   // With the liveness that the catalog will commit within a few seconds.
   Topology observed_topology_;
+  const NodeDependencies dependencies_{status_, observations_.ListDownNodes(state_.topology)};
   std::vector<Problem> problems_;
 };
 

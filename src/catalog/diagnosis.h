@@ -19,6 +19,13 @@ struct Observations {
   bool IsDown(const NodeInfo& node) const {
     return !checks.contains(node.id) && (!node.is_live || check_errors.contains(node.id));
   }
+  std::set<NodeId> ListDownNodes(const Topology& topology) const {
+    std::set<NodeId> down_nodes;
+    for (const auto& [id, node] : topology.nodes) {
+      if (IsDown(node)) down_nodes.insert(id);
+    }
+    return down_nodes;
+  }
 
   // Of each running node: its answer to CheckNodeRequest, or else its recent heartbeat.
   std::map<NodeId, NodeCheck> checks;

@@ -16,7 +16,7 @@ constexpr size_t kMembershipsPerStore = 48;
 constexpr size_t kMinGroupsPerLayout = 64;
 constexpr size_t kMaxGroupsPerLayout = 4096;
 
-// The members that must have everything for a change to finish, and that must be live for one to start.
+// The members that must have everything for a change to finish.
 size_t GetMinSourceCount(const PlacementGroup& group) { return std::max<size_t>(group.data_fragment_count, 2); }
 
 // The bytes per member that fit into groups of `member_count` distinct failure domains.
@@ -45,7 +45,7 @@ class ChangePlanner {
     for (const auto& [id, node] : topology.nodes) {
       if (node.kind != NodeKind::kStore) continue;
       selector_.AddStore(node, static_cast<double>(GetCapacity(id)),
-                         IsSettled(id) && !observations.full_stores.contains(id));
+                         IsSettled(id) && !observations.full_stores.contains(id) && !IsUnwritable(id));
     }
     for (PlacementGroupId id(1); id.value() <= topology.placement_groups.size(); ++id) {
       layouts_[GetGroup(id).data_fragment_count].push_back(id);
@@ -54,6 +54,7 @@ class ChangePlanner {
 
   PlacementChanges PlanChanges() && {
     FinishChanges();
+    const bool is_blocked = ReplaceUnwritableMembers();
     // The groups with the least redundancy get the stores' repair slots first.
     ReplaceMembers(/*min_dead_count=*/2, [&](NodeId store) { return IsLost(store); });
     ReplaceMembers(/*min_dead_count=*/1, [&](NodeId store) { return IsLost(store); });
@@ -66,6 +67,7 @@ class ChangePlanner {
     for (auto& [data_fragment_count, groups] : layouts_) {
       std::erase_if(groups, [&](PlacementGroupId id) { return GetGroup(id).is_closed; });
       if (is_settled) BalanceLayout(groups);
+      if (is_blocked && observations_.are_stores_stable) RelieveUnwritableStores(groups);
     }
     if (is_settled) AddGroups(/*data_fragment_count=*/1);
     if (const uint32_t count = is_settled || is_closing ? ChooseLayout() : 1; count > 1) AddGroups(count);
@@ -86,6 +88,7 @@ class ChangePlanner {
   }
   bool IsLive(NodeId store) const { return GetNode(store).is_live && GetNode(store).state != NodeState::kRemoved; }
   bool IsSettled(NodeId store) const { return IsLive(store) && GetNode(store).state == NodeState::kActive; }
+  bool IsUnwritable(NodeId store) const { return observations_.unwritable_stores.contains(store); }
   bool IsLost(NodeId store) const {
     return GetNode(store).state == NodeState::kRemoved ||
            (!IsLive(store) && observations_.failed_stores.contains(store));
@@ -125,16 +128,55 @@ class ChangePlanner {
     }
   }
 
-  // Closes the groups that need more failure domains than remain. Returns true while a closed group has members.
-  bool CloseWideGroups() {
+  // A change that waits only for one unwritable member is finished without it, as without a lost one, and the next
+  // change replaces that member. Returns true if a change still waits for an unwritable member.
+  bool ReplaceUnwritableMembers() {
+    if (observations_.unwritable_stores.empty()) return false;
+    bool is_blocked = false;
+    for (const auto& [data_fragment_count, groups] : layouts_) {
+      CountLoads(groups);
+      for (const PlacementGroupId id : groups) {
+        if (GetGroup(id).previous_stores.empty()) continue;
+        const auto filled = observations_.filled_stores.find(id);
+        std::vector<NodeId> unfilled = GetGroup(id).stores;
+        std::erase_if(unfilled, [&](NodeId store) {
+          return filled != observations_.filled_stores.end() && filled->second.contains(store) && IsLive(store);
+        });
+        if (std::ranges::none_of(unfilled, [&](NodeId store) { return IsUnwritable(store); })) continue;
+        is_blocked |= unfilled.size() > 1 || !ReplaceMember(id, unfilled.front());
+      }
+    }
+    return is_blocked;
+  }
+
+  // Balancing that frees the space for which changes wait. It leaves groups with members that are down to repair.
+  void RelieveUnwritableStores(std::span<const PlacementGroupId> groups) {
+    CountLoads(groups);
+    for (const PlacementGroupId id : groups) {
+      std::vector<NodeId> members = GetGroup(id).stores;
+      if (CanChange(id) && std::ranges::all_of(members, [&](NodeId store) { return IsSettled(store); }) &&
+          selector_.BalanceMembers(members, limits_.max_balancing_moves_per_store) ==
+              StoreSelector::BalanceResult::kMoved) {
+        StartChange(id, std::move(members));
+      }
+    }
+  }
+
+  size_t CountActiveDomains() const {
     std::set<std::string_view> domains;
     for (const auto& [id, node] : topology_.nodes) {
       if (node.kind == NodeKind::kStore && node.state == NodeState::kActive) domains.insert(node.failure_domain);
     }
+    return domains.size();
+  }
+
+  // Closes the coded groups that leave no failure domain spare. Returns true while a closed group has members.
+  bool CloseWideGroups() {
+    const size_t domain_count = CountActiveDomains();
     bool is_closing = false;
     for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
       is_closing |= group->is_closed && !group->stores.empty();
-      if (!group->is_coded() || group->is_closed || group->stores.size() <= domains.size() || !CanChange(id)) continue;
+      if (!group->is_coded() || group->is_closed || group->stores.size() < domain_count || !CanChange(id)) continue;
       PlacementGroup& closed = changes_[id] = *group;
       is_closing = closed.is_closed = true;
       ++closed.epoch;
@@ -164,14 +206,22 @@ class ChangePlanner {
     const size_t live_count = std::ranges::count_if(group.stores, [&](NodeId store) { return IsLive(store); });
     if (live_count + min_dead_count > group.stores.size()) return;
     for (const NodeId replaced : group.stores) {
-      // The members that stay must be able to seal the epoch and to supply the new one.
-      if (!predicate(replaced) || live_count - (IsLive(replaced) ? 1 : 0) < GetMinSourceCount(group)) continue;
-      StoreSelector::Store* target = selector_.SelectStore(group.stores, replaced, limits_.max_repairs_per_store);
-      if (target == nullptr) continue;
-      std::vector<NodeId> members = group.stores;
-      selector_.ReplaceMember(members, replaced, *target);
-      return StartChange(id, std::move(members));
+      // The members that stay must be able to seal the epoch and to supply the new one. The last copy is an exception:
+      // it is duplicated at once, although that change ends only after another member has returned.
+      const bool has_sources =
+          IsLive(replaced) ? live_count > GetMinSourceCount(group) : live_count >= group.data_fragment_count;
+      if (predicate(replaced) && has_sources && ReplaceMember(id, replaced)) return;
     }
+  }
+
+  // Returns false if no store can take the place of `replaced` now.
+  bool ReplaceMember(PlacementGroupId id, NodeId replaced) {
+    std::vector<NodeId> members = GetGroup(id).stores;
+    StoreSelector::Store* target = selector_.SelectStore(members, replaced, limits_.max_repairs_per_store);
+    if (target == nullptr) return false;
+    selector_.ReplaceMember(members, replaced, *target);
+    StartChange(id, std::move(members));
+    return true;
   }
 
   // A later cohort evens out the rounding of the earlier ones, so it waits until those are balanced.
@@ -205,8 +255,9 @@ class ChangePlanner {
       has_dead_store |= !node.is_live;
       if (node.is_live) capacity_by_domain[node.failure_domain] += GetCapacity(id);
     }
-    return std::max(ChooseDataFragmentCount(capacity_by_domain),
-                    has_dead_store ? GetCurrentDataFragmentCount(topology_) : 1);
+    const uint32_t current_count = GetCurrentDataFragmentCount(topology_);
+    const bool keeps_layout = has_dead_store && current_count + kParityFragmentCount < CountActiveDomains();
+    return std::max(ChooseDataFragmentCount(capacity_by_domain), keeps_layout ? current_count : 1);
   }
 
   void AddGroups(uint32_t data_fragment_count) {

@@ -17,6 +17,12 @@
 
 namespace rowan {
 
+// Above this fill a store is given no more groups.
+inline constexpr uint64_t kFullStorePercent = 90;
+// With more failure domains down, the cause is more likely a partition or a power failure than lost disks, and the
+// data may not be readable, so automatic replacement stops.
+inline constexpr size_t kMaxRepairedDomainCount = kParityFragmentCount;
+
 using PlacementChanges = std::map<PlacementGroupId, PlacementGroup>;
 
 // What the leader knows from heartbeats, beyond NodeInfo::is_live.
@@ -31,6 +37,8 @@ struct StoreObservations {
   std::map<NodeId, uint64_t> capacities;
   // False while stores are still joining or have yet to report, so the number of groups and their balance should wait.
   bool are_stores_stable = true;
+  // Those whose disks are full, stalled or failing, so they may never be filled.
+  std::set<NodeId> unwritable_stores;
 
   bool operator==(const StoreObservations&) const = default;
 };
@@ -54,8 +62,7 @@ PlacementChanges PlanPlacementChanges(const Topology& topology, const StoreObser
 // Per store, the groups of which it is a current or previous member.
 std::map<NodeId, uint32_t> CountPlacementGroups(const Topology& topology);
 
-// The failure domains in which most of the stores that hold groups are not live. With several of them, the cause is
-// more likely a partition or a power failure than lost disks, so automatic replacement stops.
+// The failure domains in which most of the stores that hold groups are not live.
 size_t CountDownFailureDomains(const Topology& topology);
 
 // The most new data that fits if each failure domain takes at most one copy or fragment of an object, so one large

@@ -11,8 +11,6 @@
 namespace rowan {
 namespace {
 
-constexpr uint64_t kFullStorePercent = 90;
-
 // A node that has not reported to a new leader keeps its liveness until the timeout.
 std::vector<NodeInfo> FindLivenessChanges(const CatalogReplica& replica, const NodeMonitor& monitor) {
   std::vector<NodeInfo> changed_nodes;
@@ -38,12 +36,12 @@ std::vector<GroupInfo> FindStartedGroups(const Topology& topology, const NodeMon
   return started_groups;
 }
 
-// After an outage of several failure domains the stores return one by one, so their silence counts only from its end.
+// After an outage of many failure domains the stores return one by one, so their silence counts only from its end.
 class OutageTracker {
  public:
   Duration UpdateTimeSinceOutage(const Topology& topology, TimePoint now) {
     if (std::exchange(version_, topology.version) != topology.version) {
-      is_outage_ = CountDownFailureDomains(topology) > 1;
+      is_outage_ = CountDownFailureDomains(topology) > kMaxRepairedDomainCount;
     }
     if (is_outage_) last_outage_time_ = now;
     return last_outage_time_ ? now - *last_outage_time_ : Duration::max();
@@ -87,6 +85,7 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
     const bool is_opening_log = report.nominal_capacity_bytes == 0 && report.capacity_bytes == 0;
     observations.are_stores_stable &= !is_opening_log;
     if (report.used_bytes > report.capacity_bytes / 100 * kFullStorePercent) observations.full_stores.insert(id);
+    if (report.is_disk_unwritable) observations.unwritable_stores.insert(id);
     for (const PlacementGroupId group : report.emptied_groups) observations.emptied_stores[group].insert(id);
     for (const FilledEpoch& filled : report.filled_epochs) {
       const uint64_t index = filled.placement_group.value() - 1;

@@ -3,7 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
+#include "catalog/catalog_commands.h"
 #include "catalog/names.h"
+#include "catalog/node_dependencies.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/local_nodes.h"
@@ -203,12 +205,13 @@ struct DrainArguments {
   }
 };
 
-// How many placement groups and Raft groups still depend on the node.
-size_t CountDependentGroups(const ClusterStatus& status, NodeId id) {
-  size_t count = 0;
-  for (const NodeStatus& node : status.nodes) count += node.info.id == id ? node.placement_group_count : 0;
-  for (const GroupOverview& group : status.groups) count += std::ranges::count(group.status.voters, id);
-  return count;
+Status WaitUntilDrained(AdminClient& admin, const NodeInfo& node) {
+  for (ProgressLine progress;; admin.runtime().Run(admin.runtime().Sleep(200ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin.CallCatalog(GetClusterStatusRequest{}));
+    const size_t group_count = NodeDependencies(status).CountDependentGroups(node.id);
+    if (group_count == 0) return {};
+    progress.Update(fmt::format("Draining {}: {} groups remain", node.name, group_count));
+  }
 }
 
 Status RunDrain(const GlobalOptions& options, const DrainArguments& arguments) {
@@ -216,12 +219,7 @@ Status RunDrain(const GlobalOptions& options, const DrainArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, admin->FindNode(arguments.name));
   ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(admin->topology(), node));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(DrainNodeRequest{admin->CreateRequestId(), node.name}));
-  for (ProgressLine progress; !arguments.skips_wait; admin->runtime().Run(admin->runtime().Sleep(200ms))) {
-    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{}));
-    const size_t group_count = CountDependentGroups(status, node.id);
-    if (group_count == 0) break;
-    progress.Update(fmt::format("Draining {}: {} groups remain", node.name, group_count));
-  }
+  if (!arguments.skips_wait) ROWAN_RETURN_IF_ERROR(WaitUntilDrained(*admin, node));
   PrintResult(options, {{"name", node.name}, {"drained", !arguments.skips_wait}},
               arguments.skips_wait ? fmt::format("Draining {}.", node.name)
                                    : fmt::format("Drained {0}. `rowan node remove {0}` removes it.", node.name));
@@ -256,6 +254,22 @@ Status WaitUntilFailureIsRecorded(AdminClient& admin, const NodeInfo& store) {
   return {};
 }
 
+// The catalog checks the same, unless it runs version 0.3. A running meta server then leaves its groups before it
+// stops, so that they tolerate a failure throughout.
+Status PrepareRemoval(AdminClient& admin, const NodeInfo& node) {
+  if (node.kind != NodeKind::kMeta && node.kind != NodeKind::kStore) return {};
+  const bool is_meta = node.kind == NodeKind::kMeta;
+  if (!is_meta) ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(admin, node));
+  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+  ROWAN_RETURN_IF_ERROR(admin.RefreshTopology());
+  ROWAN_RETURN_IF_ERROR(PlanNodeStateChange(admin.topology(), node.name, NodeState::kRemoved));
+  ROWAN_RETURN_IF_ERROR(NodeDependencies(status).CheckRemoval(node.id));
+  const auto is_running = [&](const NodeStatus& other) { return other.info.id == node.id && other.info.is_live; };
+  if (!is_meta || std::ranges::none_of(status.nodes, is_running)) return {};
+  ROWAN_RETURN_IF_ERROR(admin.CallCatalog(DrainNodeRequest{admin.CreateRequestId(), node.name}));
+  return WaitUntilDrained(admin, node);
+}
+
 Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, admin->FindNode(arguments.name));
@@ -263,9 +277,7 @@ Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const auto directory,
                          ClusterDirectory::FromConfigPath(options.config_path, admin->connection().config.cluster_id));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
-  if (node.kind == NodeKind::kStore) {
-    ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(*admin, node));
-  }
+  ROWAN_RETURN_IF_ERROR(PrepareRemoval(*admin, node));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RemoveNodeRequest{admin->CreateRequestId(), node.name}));
   ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {node.name}));
   ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(node));

@@ -15,6 +15,9 @@ constexpr double kEagerPagesPerTurn = 8;
 constexpr uint64_t kFreeBytesPerWindowByte = 8;
 // A store reports its capacity without the reserve, which is a further 5%.
 constexpr double kMaxFillForReserve = 1.025;
+// No put takes a store above this. One that is fuller has lost capacity to another program, and has no reserve to keep.
+constexpr double kMaxReachableFill = 1.06;
+constexpr int kGrowthReportCount = 10;
 // The usual time from a relocation until the stores report its sources as deleted.
 constexpr std::chrono::duration<double> kDeletionDelay = 1500ms;
 constexpr Duration kMinBacklogDuration = 1min;
@@ -32,9 +35,19 @@ void CompactionPacer::RecordFills(std::span<const StoreFill> fills, uint32_t dat
   uint64_t capacity_bytes = 0;
   max_store_fill_ = 0;
   for (const StoreFill& fill : fills) {
+    const double store_fill = get_fill(fill.used_bytes, fill.capacity_bytes);
+    // The free space of a stalled or failing disk takes no writes.
+    if (fill.is_disk_unwritable && store_fill < kEagerStoreFill) continue;
     used_bytes += std::min(fill.used_bytes, fill.capacity_bytes);
     capacity_bytes += fill.capacity_bytes;
-    max_store_fill_ = std::max(max_store_fill_, get_fill(fill.used_bytes, fill.capacity_bytes));
+    if (store_fill < kMaxReachableFill) max_store_fill_ = std::max(max_store_fill_, store_fill);
+  }
+  if (capacity_bytes == 0) return;
+  if (std::exchange(store_count_, fills.size()) != fills.size()) {
+    growing_report_count_ = 0;
+  } else {
+    growing_report_count_ =
+        used_bytes > capacity_bytes_ - free_bytes_ ? kGrowthReportCount : std::max(growing_report_count_ - 1, 0);
   }
   has_fills_ = true;
   unreported_bytes_ = 0;

@@ -37,6 +37,8 @@ class CompactionPacer {
   Duration GetPause(Duration step_duration) const;
   // Puts into the reserve are not delayed. Its second half is left to urgent passes.
   bool MayUseReserve() const;
+  // True if the stores are above kEagerStoreFill and filling up, so writes are about to wait for space.
+  bool IsSpaceRunningOut() const { return store_fill_ >= kEagerStoreFill && growing_report_count_ > 0; }
   // True if the stores have stayed above kEagerStoreFill for a minute in which compaction kept finding work.
   bool IsBehind(TimePoint now) const;
 
@@ -49,10 +51,12 @@ class CompactionPacer {
   double overhead_ = GetStorageOverhead(1);
   double store_fill_ = 0;
   double max_store_fill_ = 0;
+  size_t store_count_ = 0;
   uint64_t free_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t unreported_bytes_ = 0;
-  double pending_bytes_ = 0;  // As of `last_relocation_time_`.
+  int growing_report_count_ = 0;  // The further reports for which the last growth of the used bytes counts.
+  double pending_bytes_ = 0;      // As of `last_relocation_time_`.
   std::optional<TimePoint> backlog_start_time_;
   TimePoint last_relocation_time_;
 };

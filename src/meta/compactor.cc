@@ -87,7 +87,12 @@ Task<> Compactor::RefreshFills() {
     co_await context_.runtime.Sleep(kFillRefreshInterval);
     const Result<StoreFills> fills =
         co_await context_.cluster.GetGroupClient(kCatalogGroup).Call(GetStoreFillsRequest{}, kCatalogTimeout);
-    if (fills.ok()) pacer_.RecordFills(fills->stores, GetCurrentDataFragmentCount(context_.cluster.topology()));
+    if (fills.ok()) {
+      pacer_.RecordFills(fills->stores, GetCurrentDataFragmentCount(context_.cluster.topology()));
+      for (const StoreFill& fill : fills->stores) {
+        if (fill.is_disk_unwritable) rewriter_.payload().AvoidStore(fill.store);
+      }
+    }
     fills_refreshed_.NotifyAll();
     SetBehind(pacer_.IsBehind(context_.runtime.Now()));
     // A shard without changes asks only as often as it runs a regular pass.
@@ -132,6 +137,7 @@ Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
     const Limits limits{.window_bytes = pacer_.GetWindowBytes(),
                         .uses_reserve = pacer_.MayUseReserve(),
                         .requires_coding = pacer_.store_fill() > kLazyStoreFill,
+                        .accepts_write_quorum = pacer_.IsSpaceRunningOut(),
                         .deadline = start_time + kMaxStepDuration};
     for (size_t page_count = 0; has_more_work && page_count < kMaxPagesPerStep &&
                                 candidate_bytes < limits.window_bytes && runtime.Now() < start_time + kMaxScanDuration;
@@ -188,6 +194,7 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
     const Limits limits{.window_bytes = kMaxBufferBytes,
                         .uses_reserve = is_urgent,
                         .requires_coding = is_urgent,
+                        .accepts_write_quorum = is_urgent,
                         .retries_by_object = is_urgent,
                         .deadline = context_.runtime.Now() + kMaxStepDuration};
     report.relocated_bytes += co_await RelocateAll(*std::move(candidates), limits);
@@ -244,7 +251,7 @@ Task<Result<uint64_t>> Compactor::Relocate(Candidates candidates, const Limits& 
   }
   Result<PlacementChoice> choice = rewriter_.payload().ChoosePlacement(object_size, coding);
   PutOptions put_options{.needs_all_fragments = true, .uses_reserve = limits.uses_reserve};
-  if (coding == Coding::kRequired && choice.code() == ErrorCode::kUnavailable) {
+  if (limits.accepts_write_quorum && coding == Coding::kRequired && choice.code() == ErrorCode::kUnavailable) {
     // Every coded group has a store down. A write quorum is as durable as the writes that wait for the space (I2).
     const Result<PlacementChoice> degraded = rewriter_.payload().ChoosePlacement(object_size, Coding::kWithQuorum);
     if (degraded.ok() && degraded->placement.is_coded()) {
@@ -253,6 +260,12 @@ Task<Result<uint64_t>> Compactor::Relocate(Candidates candidates, const Limits& 
     }
   }
   ROWAN_CO_RETURN_IF_ERROR(choice);
+  if (const PlacementGroupId group = choice->placement.group(); !choice->placement.is_coded()) {
+    put_options.needs_all_fragments = !limits.accepts_write_quorum;
+    if (put_options.needs_all_fragments && !rewriter_.payload().AreAllMembersReady(group)) {
+      co_return MakeError(ErrorCode::kUnavailable, "no group of copies has all its stores available");
+    }
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attachment::ObjectReservation object,
                             co_await rewriter_.Rewrite(std::move(sources), *choice, put_options));
 

@@ -32,6 +32,8 @@ class Compactor {
     bool uses_reserve = false;
     // Copies of coded data could take the last space of the stores, and free nothing.
     bool requires_coding = false;
+    // Whether a write quorum suffices while no group has all its stores. Otherwise a rewrite never lowers redundancy.
+    bool accepts_write_quorum = false;
     // Whether batches that find no space are tried again, one source object at a time.
     bool retries_by_object = false;
     TimePoint deadline;  // No relocation begins after it.

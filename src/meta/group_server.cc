@@ -7,15 +7,16 @@
 namespace rowan {
 namespace {
 
-std::vector<Address> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes) {
-  std::vector<Address> addresses;
+std::vector<Witness> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes, bool is_shard) {
+  std::vector<Witness> witnesses;
   const auto add_witness = [&](const NodeInfo& node) {
     const bool is_witness = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
-    if (is_witness && node.state != NodeState::kRemoved) addresses.push_back(node.address);
+    if (!is_witness || node.state == NodeState::kRemoved) return;
+    witnesses.push_back({node.address, is_shard && node.kind == NodeKind::kGateway ? node.name : ""});
   };
   for (const auto& [id, node] : topology.nodes) add_witness(node);
   if (topology.nodes.empty()) std::ranges::for_each(initial_nodes, add_witness);
-  return addresses;
+  return witnesses;
 }
 
 }  // namespace
@@ -26,7 +27,7 @@ GroupServer::GroupServer(Runtime& runtime, LoopContext::Seed seed, MetaOptions o
       raft_host_(
           runtime, context_.rpc_client, context_.rpc_server,
           {context_.cluster.self().id, context_.cluster.self().address}, options_.raft,
-          [this] { return ListWitnesses(context_.cluster.topology(), options_.catalog.initial_nodes); },
+          [this] { return ListWitnesses(context_.cluster.topology(), options_.catalog.initial_nodes, /*is_shard=*/!catalog_); },
           std::move(reserve)) {}
 
 GroupServer::~GroupServer() { context_.rpc_server.Stop(); }

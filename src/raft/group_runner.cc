@@ -210,11 +210,16 @@ Task<Status> GroupRunner::TransferLeadership(NodeId target) {
 
 Task<> GroupRunner::QueryWitnesses() {
   std::vector<Task<Result<CommitPoint>>> calls;
-  for (const Address& address : host_.list_witnesses ? host_.list_witnesses() : std::vector<Address>()) {
-    calls.push_back(host_.rpc_client.Call(address, GetWitnessRecordRequest{config_.id}, RaftOptions::kWitnessTimeout));
+  const std::vector<Witness> witnesses = host_.list_witnesses ? host_.list_witnesses() : std::vector<Witness>();
+  calls.reserve(witnesses.size());
+  for (const Witness& witness : witnesses) {
+    calls.push_back(
+        host_.rpc_client.Call(witness.address, GetWitnessRecordRequest{config_.id}, RaftOptions::kWitnessTimeout));
   }
   WitnessReport report{.witness_count = calls.size()};
-  for (const Result<CommitPoint>& record : co_await RunAll(std::move(calls))) {
+  for (size_t index = 0; const Result<CommitPoint>& record : co_await RunAll(std::move(calls))) {
+    const std::string& gateway_name = witnesses[index++].gateway_name;
+    if (!record.ok() && !gateway_name.empty()) report.silent_gateway_name = gateway_name;
     if (!record.ok()) continue;
     ++report.response_count;
     report.highest = std::max(report.highest, *record);

@@ -27,10 +27,16 @@ struct GroupConfig {
   bool is_confirmed_new = false;
 };
 
+struct Witness {
+  Address address;
+  // Set for a gateway that acknowledges the group's commits: it may be the only witness of the last ones.
+  std::string gateway_name;
+};
+
 class RaftHost {
  public:
-  // The addresses of the gateways and stores, which answer GetWitnessRecordRequest. Empty while they are unknown.
-  using WitnessLister = std::function<std::vector<Address>()>;
+  // The gateways and stores, which answer GetWitnessRecordRequest. Empty while they are unknown.
+  using WitnessLister = std::function<std::vector<Witness>()>;
 
   // Call rpc_server.Stop() before destroying the host. All groups of a node share `reserve`.
   RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self, RaftOptions options,

@@ -62,10 +62,12 @@ bool RestartRecovery::ArePeersSufficient(const PeerCounts& counts) const {
   return !is_founding_ && HasTimedOut() && counts.undamaged_count >= counts.required_count && HasWitnessMajority();
 }
 
+// This member and a silent one may have been a quorum. The stores learn of a commit only later, and its gateway before
+// it acknowledges it, so every gateway must respond.
 bool RestartRecovery::AreWitnessesSufficient(const PeerCounts& counts) const {
   const bool is_voter = counts.voter_count > counts.peer_count;
   return is_voter && !is_founding_ && HasTimedOut() && counts.reachable_count >= counts.voter_count / 2 &&
-         HasWitnessMajority();
+         HasWitnessMajority() && witnesses_->silent_gateway_name.empty();
 }
 
 void RestartRecovery::UpdateFloor() {
@@ -89,6 +91,12 @@ bool RestartRecovery::NeedsWitnesses() const {
 
 std::string RestartRecovery::DescribeWait() const {
   const PeerCounts counts = CountPeers();
+  if (!floor_ && !is_founding_ && HasWitnessMajority() && !witnesses_->silent_gateway_name.empty()) {
+    return fmt::format(
+        "restarted and may have lost entries that only a missing meta server or {0} knows of; start one of them, or if "
+        "both are lost, run `rowan node remove {0}`",
+        witnesses_->silent_gateway_name);
+  }
   if (!floor_) {
     return fmt::format("{}: {} of the {} required peers and {} of {} witnesses have responded",
                        is_founding_ ? "starts with an empty log" : "restarted and may have lost entries",

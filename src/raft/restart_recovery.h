@@ -21,6 +21,7 @@ struct WitnessReport {
   size_t witness_count = 0;
   size_t response_count = 0;
   CommitPoint highest;
+  std::string silent_gateway_name;  // Empty if every Witness with a `gateway_name` has responded.
 };
 
 class RestartRecovery {

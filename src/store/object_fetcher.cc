@@ -11,8 +11,8 @@ std::vector<ObjectSource> ListSources(const StoreContext& context, const ObjectI
                                       const std::optional<ObjectSource>& first_source) {
   const PlacementGroup& group = *context.FindGroup(target.placement.group());
   StoreList holders = ListHolders(group);
-  // Spreads the reads of a rebuild over all members.
-  std::ranges::rotate(holders, holders.begin() + target.sequence % holders.size());
+  // Spreads the reads of a rebuild over all members. An emptied group has none.
+  if (!holders.empty()) std::ranges::rotate(holders, holders.begin() + target.sequence % holders.size());
   std::vector<ObjectSource> sources;
   if (first_source) sources.push_back(*first_source);
   for (const NodeId store : holders) {

@@ -1,5 +1,7 @@
 #include "store/object_repairer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "store/bucket_comparison.h"
 #include "store/dead_objects.h"
@@ -101,6 +103,16 @@ Task<> ObjectRepairer::PullObject(ObjectSource source, bool is_referenced, [[may
 }
 
 Task<Status> ObjectRepairer::StoreBlocks(ObjectId target, Buffer blocks) {
+  // A store that joins a group stops short of full, so that writes continue and the catalog chooses another store.
+  const PlacementGroup& group = *context_.FindGroup(target.placement.group());
+  const ObjectLogUsage usage = context_.log.GetUsage();
+  if (!group.previous_stores.empty() && !ContainsStore(group.previous_stores, context_.GetSelf()) &&
+      IsNearlyFull(usage.live_bytes + pending_put_bytes_, usage.capacity_bytes)) {
+    co_return MakeError(ErrorCode::kNoSpace, "this store is too full to join placement group {}",
+                        target.placement.group());
+  }
+  pending_put_bytes_ += blocks.size();
+  const absl::Cleanup end_put = [this, size = blocks.size()] { pending_put_bytes_ -= size; };
   const TimePoint start_time = context_.runtime.Now();
   ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(target, std::move(blocks), PutKind::kRepair));
   throttle_.RecordWrite(context_.runtime.Now() - start_time);

@@ -42,6 +42,7 @@ class ObjectRepairer {
   WaitQueue group_released_;
   std::map<ObjectId, ErrorCode> corrupt_objects_;  // With the result of the last attempt to repair each.
   WaitQueue corruption_found_;
+  uint64_t pending_put_bytes_ = 0;
   TaskGroup tasks_;
 };
 

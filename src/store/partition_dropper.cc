@@ -1,5 +1,7 @@
 #include "store/partition_dropper.h"
 
+#include "store/dead_objects.h"
+
 namespace rowan {
 namespace {
 
@@ -35,6 +37,11 @@ Task<Status> PartitionDropper::DropPartition(Placement partition) {
 
 Task<Status> PartitionDropper::HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects) {
   const PlacementGroup group = *context_.FindGroup(id);
+  if (group.stores.empty()) {
+    // An emptied group has no member that would find these dead.
+    ObjectVerdicts verdicts = co_await CheckObjects(context_.cluster, std::move(objects));
+    co_return co_await context_.log.DeleteObjects(std::move(verdicts.dead));
+  }
   std::vector<size_t> present_counts(objects.size());
   StoreList reachable_stores;
   for (size_t member_index = 0; member_index < group.stores.size(); ++member_index) {
@@ -46,7 +53,8 @@ Task<Status> PartitionDropper::HandOverObjects(PlacementGroupId id, std::vector<
     if (!copies.ok() || copies->size() != objects.size()) continue;
     reachable_stores.push_back(store);
     for (size_t index = 0; index < objects.size(); ++index) {
-      present_counts[index] += (*copies)[index].state == CopyState::kPresent ? 1 : 0;
+      const bool is_same_part = GetStoredId(objects[index], member_index) == objects[index];
+      present_counts[index] += is_same_part && (*copies)[index].state == CopyState::kPresent ? 1 : 0;
     }
   }
   // Loads the index entries, because the deletions must follow the check of the epoch without a suspension.
@@ -54,10 +62,10 @@ Task<Status> PartitionDropper::HandOverObjects(PlacementGroupId id, std::vector<
   if (reachable_stores.size() < group.GetWriteQuorum() || context_.FindGroup(id)->epoch != group.epoch) {
     co_return MakeError(ErrorCode::kUnavailable, "placement group {} is not ready for a handover", id);
   }
-  const size_t required_count = group.is_coded() ? group.stores.size() : group.GetWriteQuorum();
+  const size_t required_count = group.is_coded() ? 1 : group.stores.size();
   std::vector<ObjectId> remaining_objects;
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (present_counts[index] < required_count) {
+    if (present_counts[index] < required_count || reachable_stores.size() < group.stores.size()) {
       remaining_objects.push_back(objects[index]);
     } else {
       ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(objects[index]));

@@ -1,7 +1,7 @@
 // Deletes the objects of the placement groups that this store has left.
 //
-// An object that is not proven dead (I13) goes only when the current members show two copies or all fragments of it.
-// Otherwise they are asked to pull it first.
+// An object that is not proven dead (I13) goes only when the current members show all three copies of it, or for a
+// fragment when all of them answer and its successor has it. Otherwise they are asked to pull it first.
 #pragma once
 
 #include "store/store_context.h"

@@ -13,6 +13,11 @@ namespace rowan {
 // True if a read has failed with `code` because of the stored bytes, so other blocks of the object may be intact.
 inline bool IsDamage(ErrorCode code) { return code == ErrorCode::kCorrupt || code == ErrorCode::kIoError; }
 
+// Such a store reports its disk as unwritable, and is not filled with a further group.
+inline bool IsNearlyFull(uint64_t live_bytes, uint64_t capacity_bytes) {
+  return live_bytes >= capacity_bytes - capacity_bytes / 20;
+}
+
 struct StoreContext : NodeContext {
   static constexpr Duration kPeerTimeout = 20s;
   static constexpr Duration kPeerSilenceTimeout = 1s;

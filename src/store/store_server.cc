@@ -60,7 +60,7 @@ class StoreService {
     context_.runtime.metrics().GetValue("store_used_bytes") = usage.live_bytes;
     report.nominal_capacity_bytes = usage.nominal_capacity_bytes;
     const Status status = context_.log.status();
-    const bool is_full = usage.live_bytes >= usage.capacity_bytes - usage.capacity_bytes / 20;
+    const bool is_full = IsNearlyFull(usage.live_bytes, usage.capacity_bytes);
     report.is_disk_unwritable = is_full || !status.ok();
     if (!status.ok()) report.problems.push_back(status.ToString());
     if (is_full) report.problems.push_back("the store is more than 95% full; delete data or add a store");

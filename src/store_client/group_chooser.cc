@@ -28,7 +28,7 @@ bool IsLargeCluster(const Topology& topology) {
 Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Coding coding) {
   if (coding == Coding::kRequired || (coding != Coding::kNever && object_bytes >= options_.min_coded_object_bytes)) {
     UpdateCursor(coded_cursor_, /*is_coded=*/true);
-    if (coded_cursor_.rating >= (coding == Coding::kWithQuorum ? GroupRating::kDegraded : GroupRating::kHealthy)) {
+    if (coded_cursor_.rating >= (coding == Coding::kWithQuorum ? GroupRating::kDegraded : GroupRating::kAvoided)) {
       coded_cursor_.assigned_bytes += object_bytes;
       const PlacementGroup& group = *FindPlacementGroup(context_.cluster.topology(), coded_cursor_.group);
       return PlacementChoice{MakeCodedPlacement(coded_cursor_.group, group.data_fragment_count, object_bytes)};
@@ -69,6 +69,11 @@ Result<PlacementGroupId> GroupChooser::ChooseUploadGroup(PlacementGroupId connec
   return cursor.group;
 }
 
+bool GroupChooser::AreAllMembersReady(PlacementGroupId id) {
+  const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), id);
+  return group != nullptr && RateGroup(*group) >= GroupRating::kAvoided;
+}
+
 GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
   if (group.is_closed) return GroupRating::kAbsent;
   size_t full_count = 0;
@@ -80,9 +85,12 @@ GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
       ++ready_count;
     }
   }
-  if (ready_count >= group.GetWriteQuorum()) {
-    return ready_count == group.stores.size() ? GroupRating::kHealthy : GroupRating::kDegraded;
+  if (ready_count == group.stores.size()) {
+    const bool is_avoided =
+        std::ranges::any_of(group.stores, [this](NodeId store) { return health_.IsAvoided(store); });
+    return is_avoided ? GroupRating::kAvoided : GroupRating::kHealthy;
   }
+  if (ready_count >= group.GetWriteQuorum()) return GroupRating::kDegraded;
   return full_count + group.GetWriteQuorum() > group.stores.size() ? GroupRating::kFull : GroupRating::kNoQuorum;
 }
 

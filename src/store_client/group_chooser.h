@@ -16,10 +16,12 @@ class GroupChooser {
   Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
   // As PayloadClient::ChooseUploadGroup.
   Result<PlacementGroupId> ChooseUploadGroup(PlacementGroupId connected_group);
+  // As PayloadClient::AreAllMembersReady.
+  bool AreAllMembersReady(PlacementGroupId id);
 
  private:
-  // In ascending order of preference.
-  enum class GroupRating : uint8_t { kAbsent, kFull, kNoQuorum, kDegraded, kHealthy };
+  // In ascending order of preference. In kAvoided all members are ready, but StoreHealth::IsAvoided holds for one.
+  enum class GroupRating : uint8_t { kAbsent, kFull, kNoQuorum, kDegraded, kAvoided, kHealthy };
 
   // The group that currently takes the objects of one layout.
   struct Cursor {

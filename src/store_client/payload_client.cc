@@ -53,6 +53,10 @@ Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Codi
   return state_->chooser.ChoosePlacement(object_bytes, coding);
 }
 
+bool PayloadClient::AreAllMembersReady(PlacementGroupId group) { return state_->chooser.AreAllMembersReady(group); }
+
+void PayloadClient::AvoidStore(NodeId store) { state_->health.AvoidForRewrites(store); }
+
 Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data, PutOptions options) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Buffer> member_blocks, EncodeForMembers(object, std::move(data)));
   co_return co_await state_->writer.Put(object, std::move(member_blocks), options);
@@ -98,7 +102,9 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(result);
   for (const StoreSpace& member : result->members) {
     if (member.fill != 0) state_->health.RecordFill(member.store, member.fill);
-    if (member.is_full && !result->status.ok()) state_->health.RecordFailure(member.store, ErrorCode::kNoSpace);
+    if (result->status.ok()) continue;
+    if (member.is_full) state_->health.RecordFailure(member.store, ErrorCode::kNoSpace);
+    if (member.is_full || member.is_unresponsive) AvoidStore(member.store);
   }
   co_return result->status;
 }
@@ -107,7 +113,8 @@ std::vector<StoreSpace> PayloadClient::ListMemberSpace(PlacementGroupId id) {
   std::vector<StoreSpace> members;
   if (const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), id)) {
     for (const NodeId store : group->stores) {
-      members.push_back({store, state_->health.GetFill(store), state_->health.IsFull(store)});
+      members.push_back({store, state_->health.GetFill(store), state_->health.IsFull(store),
+                         state_->health.HasFailedRecently(store)});
     }
   }
   return members;

@@ -56,6 +56,10 @@ class PayloadClient : public RangeReader {
   // one with copies, where a gateway's small object goes to a home store (home_store.h). Errors: kUnavailable,
   // kNoSpace.
   Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
+  // False if a put with `needs_all_fragments` into the group is expected to fail.
+  bool AreAllMembersReady(PlacementGroupId group);
+  // Makes ChoosePlacement prefer groups without `store` for a while.
+  void AvoidStore(NodeId store);
   // Succeeds once a write quorum has made the object durable (I2); the last member continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
   Task<Status> PutObject(ObjectId object, BufferList data, PutOptions options = {});

@@ -30,8 +30,7 @@ Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_bloc
       tried_epoch = group->epoch;
       const auto attempt = std::make_shared<Attempt>();
       attempt->deadline = deadline;
-      attempt->required_count =
-          put_options.needs_all_fragments && group->is_coded() ? group->stores.size() : group->GetWriteQuorum();
+      attempt->required_count = put_options.needs_all_fragments ? group->stores.size() : group->GetWriteQuorum();
       if (member_blocks.size() != group->stores.size()) {
         co_return MakeError(ErrorCode::kInvalidArgument, "object {} is encoded for {} stores, but its group has {}",
                             object, member_blocks.size(), group->stores.size());

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kFullStoreRetryDelay = 500ms;
 constexpr Duration kMaxFillAge = 5s;
+// Longer than the interval of compaction passes.
+constexpr Duration kAvoidanceDuration = 15s;
 // A store that runs in short bursts answers one probe, but is late with the next.
 constexpr Duration kConfirmationDelay = 40ms;
 constexpr Duration kComparisonInterval = 1s;
@@ -37,6 +39,20 @@ bool StoreHealth::IsFull(NodeId store) {
   return full_until != TimePoint() && context_.runtime.Now() < full_until;
 }
 
+void StoreHealth::AvoidForRewrites(NodeId store) {
+  records_[store].avoided_until = context_.runtime.Now() + kAvoidanceDuration;
+}
+
+bool StoreHealth::IsAvoided(NodeId store) {
+  const TimePoint avoided_until = records_[store].avoided_until;
+  return avoided_until != TimePoint() && context_.runtime.Now() < avoided_until;
+}
+
+bool StoreHealth::HasFailedRecently(NodeId store) {
+  const std::optional<TimePoint> failure_time = records_[store].failure_time;
+  return failure_time && context_.runtime.Now() < *failure_time + options_.timeout;
+}
+
 uint32_t StoreHealth::GetFill(NodeId store) {
   const Record& record = records_[store];
   return context_.runtime.Now() < record.fill_time + kMaxFillAge ? record.fill : 0;
@@ -53,6 +69,7 @@ void StoreHealth::RecordFailure(NodeId store, ErrorCode code) {
   if (code == ErrorCode::kNoSpace) record.full_until = context_.runtime.Now() + kFullStoreRetryDelay;
   const bool is_store_fault =
       code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kIoError;
+  if (is_store_fault) record.failure_time = context_.runtime.Now();
   if (is_store_fault && !std::exchange(record.is_suspect, true)) probes_.Spawn(ProbeUntilResponsive(store));
 }
 

@@ -27,6 +27,13 @@ class StoreHealth {
   uint32_t GetFill(NodeId store);
   void RecordFill(NodeId store, uint32_t fill);
 
+  // A rewrite needs every member, and fails slowly on a stalled one. So it prefers other groups for much longer after a
+  // failure than IsFull and IsUsable remember it.
+  void AvoidForRewrites(NodeId store);
+  bool IsAvoided(NodeId store);
+  // True if a call has failed within the last timeout of a put, because the store was unreachable or stalled.
+  bool HasFailedRecently(NodeId store);
+
   // After a deletion has succeeded.
   void RecordFreeSpace(NodeId store) { records_[store].full_until = {}; }
   // Interprets the error of a call.
@@ -44,6 +51,8 @@ class StoreHealth {
     uint32_t fill = 0;
     TimePoint fill_time;
     TimePoint full_until;
+    TimePoint avoided_until;
+    std::optional<TimePoint> failure_time;
     size_t backlog_bytes = 0;
   };
 

@@ -458,7 +458,12 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
   } while (drained.code() == ErrorCode::kBusy);
   EXPECT_THAT(drained, IsOk());
   while (!co_await IsDrained(name)) co_await cluster_.runtime().Sleep(500ms);
-  EXPECT_THAT(co_await cluster_.RemoveNode(name), IsOk());
+  // Likewise, a removal is refused while a group of the cell has no leader.
+  Status removed;
+  while ((removed = co_await cluster_.RemoveNode(name)).code == ErrorCode::kBusy) {
+    co_await cluster_.runtime().Sleep(500ms);
+  }
+  EXPECT_THAT(removed, IsOk());
   LogInfo("fault: removed {}", name);
 }
 

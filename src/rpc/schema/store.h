@@ -52,6 +52,9 @@ struct StoreSpace {
   NodeId store;
   uint32_t fill = 0;  // As in PutObjectResponse.
   bool is_full = false;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  bool is_unresponsive = false;
 };
 
 struct RewriteRangesResponse {

@@ -10,6 +10,9 @@ struct StoreFill {
   uint64_t used_bytes = 0;
   uint64_t nominal_capacity_bytes = 0;
   uint64_t capacity_bytes = 0;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  bool is_disk_unwritable = false;  // As in NodeReport.
 };
 
 struct StoreFills {

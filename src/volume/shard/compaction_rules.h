@@ -18,6 +18,9 @@ inline constexpr double kMinVolumeUtilization = 0.85;
 inline double GetUtilization(const ObjectRecord& object) {
   return static_cast<double>(object.referenced_bytes) / object.size;
 }
+// True if the extents that refer to an object add up to more than it has, as after `cp`. Each would get its own copy
+// in a merge, so they are never merged.
+inline bool IsShared(double utilization) { return utilization > 1; }
 double GetUtilization(const ObjectTotals& totals);
 // True if the totals prove that at least `min_utilization` of the volume's stored bytes are live.
 bool IsProvenCompact(const VolumeHeader& header, double min_utilization);

@@ -91,7 +91,7 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
     const Extent extent{key.index * kChunkBytes + chunk_extent.offset, chunk_extent.GetSource(map.volume())};
     const Cached<ObjectRecord>& object = map.objects().Load(extent.source.object);
     // After a miss the loop only collects further misses: the record is void, and must not select a victim.
-    if (map.store().HasMissed() || map.history().IsCovered(object.stamp)) {
+    if (map.store().HasMissed() || map.history().IsCovered(object.stamp) || IsShared(GetUtilization(object.value))) {
       continue;
     }
     movable_extents.push_back(extent);

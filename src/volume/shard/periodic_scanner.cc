@@ -196,9 +196,11 @@ void PeriodicScanner::ExamineSlice(LiveVolume& volume, const Slice& slice, Step&
   const bool is_lazy = policy_.store_fill <= kLazyStoreFill;
   // A slice that is still being written would only fragment again.
   const bool is_idle = slice.version <= state.previous_version;
-  const std::vector<Extent> movable_extents = slice.ListExtents([](auto& entry) { return !entry.is_frozen; });
+  const std::vector<Extent> movable_extents =
+      slice.ListExtents([](auto& entry) { return !entry.is_frozen && !IsShared(entry.utilization); });
   if (pass_.streamed_slices.Contains(inode, index)) {
-    const std::vector<Extent> extents = slice.ListExtents([](auto& /*entry*/) { return true; });
+    const std::vector<Extent> extents =
+        slice.ListExtents([](auto& entry) { return entry.is_frozen || !IsShared(entry.utilization); });
     const bool is_fragmented = CountMergeableExtents(extents) >= kMaxStreamedSliceExtents;
     if (is_fragmented && !is_idle) volume.compaction_hints.streamed_slices.Add(inode, index);
     if (is_fragmented && is_idle && is_lazy && take_budget(SumLengths(extents) - SumLengths(movable_extents))) {
@@ -216,6 +218,7 @@ void PeriodicScanner::ExamineSlice(LiveVolume& volume, const Slice& slice, Step&
       return pass_.reads_history && entry.stamp <= state.last_expired_snapshot &&
              entry.utilization < min_frozen_utilization && take_budget(entry.extent.source.length);
     }
+    if (IsShared(entry.utilization)) return false;
     const bool is_sparse = entry.utilization < kMinObjectUtilization;
     const bool is_wasteful = slice.GetSpaceRatio(entry, policy_.own_generation) >= max_space_ratio;
     has_work |= is_sparse || is_wasteful;

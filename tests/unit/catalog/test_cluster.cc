@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "catalog/placement.h"
 #include "rpc/schema/shard.h"
 #include "runtime/synchronization.h"
 
@@ -43,7 +44,7 @@ Task<> StubNodes::RunStub(Runtime& runtime, NodeConfig config) {
 
 void StubNodes::FillStoreReport(ClusterView& view, NodeReport& report) const {
   report.capacity_bytes = 4 * kGiB;
-  report.used_bytes = kGiB;
+  report.used_bytes = CountPlacementGroups(view.topology()).contains(view.self().id) ? kGiB : 0;
   if (stalled_nodes.contains(view.self().name)) return;
   PlacementGroupId id;
   for (const PlacementGroup& group : view.topology().placement_groups) {

@@ -84,7 +84,7 @@ TestGroup::TestGroup(uint64_t seed, size_t voter_count, size_t host_count, RaftO
   desired_ = initial_voters_;
   for (size_t index = 0; index < kWitnessCount; ++index) {
     const std::string name = fmt::format("witness-{}", index);
-    witnesses_.push_back(name + ":1");
+    witnesses_.push_back({name + ":1"});
     simulator_.AddHost(name).Start([this, name](Runtime& runtime) { return RunWitness(runtime, name + ":1"); });
   }
 }

@@ -81,7 +81,7 @@ class TestGroup {
   std::vector<Member> members_;
   std::vector<GroupMember> initial_voters_;
   std::vector<GroupMember> desired_;
-  std::vector<Address> witnesses_;
+  std::vector<Witness> witnesses_;
   bool is_load_enabled_ = true;
   bool are_witnesses_available_ = true;
   // Last, because its processes refer to the other members.
