@@ -28,6 +28,7 @@ Result<std::unique_ptr<ClusterConnection>> ClusterConnection::Create(ClientConfi
 Result<std::unique_ptr<ServerPool>> ClusterConnection::ConnectPool(ServerPoolOptions options) const {
   const bool is_site = options.kind == NodeKind::kSite;
   options.servers = is_site ? config.sites : config.gateways;
+  options.other_servers = is_site ? config.gateways : config.sites;
   if (options.servers.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "the configuration lists no {}", is_site ? "sites" : "gateways");
   }

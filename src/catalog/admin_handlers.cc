@@ -277,9 +277,9 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
-  register_mutations.operator()<DeleteVolumeRequest, MoveVolumeRequest,
-                                SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest, SetRetentionRequest,
-                                DeleteChannelRequest, CancelPublishRequest>();
+  register_mutations
+      .operator()<DeleteVolumeRequest, MoveVolumeRequest, SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest,
+                  SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleCreateVolume);
   server.Register(this, &AdminHandlers::HandleSetRedundancy);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);

@@ -52,6 +52,7 @@ Task<> CatalogService::State::LeadTerm(Term term) {
 
   TaskGroup controllers;
   controllers.Spawn(RunTopologyController(replica, monitor));
+  controllers.Spawn(RunCatalogAnnouncer(replica));
   controllers.Spawn(RunShardController(replica));
   controllers.Spawn(publishes.Run());
   controllers.Spawn(staging.Run());

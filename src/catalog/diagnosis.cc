@@ -62,9 +62,22 @@ class Diagnosis {
   }
   const NodeInfo& GetNode(NodeId id) const { return state_.topology.nodes.at(id); }
 
+  // The catalog does not know the serials of the nodes, but their peers report a revoked one (PeerDirectory).
+  bool IsRevoked(const NodeInfo& node) const {
+    const std::string prefix = fmt::format("{} at {} has the revoked certificate", node.name, node.address);
+    return std::ranges::any_of(observations_.checks, [&](const auto& entry) {
+      return std::ranges::any_of(entry.second.report.problems,
+                                 [&](const std::string& problem) { return problem.find(prefix) != std::string::npos; });
+    });
+  }
+
   // It names `node remove` only if that would succeed.
   std::string GetAdviceForDownNode(const NodeInfo& node) const {
     const std::string& name = node.name;
+    if (IsRevoked(node)) {
+      return fmt::format("its certificate is revoked, so run `rowan node restore {}` for a new one, or remove it",
+                         name);
+    }
     if (!dependencies_.CheckRemoval(node.id).ok()) return "start it";
     const Result<TopologyChange> removal = PlanNodeStateChange(observed_topology_, name, NodeState::kRemoved);
     if (removal.ok()) return fmt::format("start it, or run `rowan node remove {}`", name);

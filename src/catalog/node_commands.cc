@@ -104,6 +104,24 @@ Status CheckRemainingQuorum(const Topology& topology, const GroupInfo& group, co
                    leaving.name, live_count, group.members.size());
 }
 
+// Such a cell holds no data and cannot change its members, so it is removed as a whole. Nothing for any other node.
+std::optional<TopologyChange> PlanUnstartedCellRemoval(const Topology& topology, const NodeInfo& leaving) {
+  if (leaving.kind != NodeKind::kMeta || !topology.HasFeatureVersion(kFeatureVersion4)) return std::nullopt;
+  TopologyChange change;
+  for (const auto& [id, group] : topology.groups) {
+    if (group.cell != leaving.cell) continue;
+    if (group.has_started) return std::nullopt;
+    change.removed_groups.push_back(id);
+  }
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.kind != NodeKind::kMeta || node.cell != leaving.cell || node.state == NodeState::kRemoved) continue;
+    NodeInfo& removed = change.nodes.emplace_back(node);
+    removed.state = NodeState::kRemoved;
+    removed.is_live = false;
+  }
+  return change;
+}
+
 Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState state) {
   ROWAN_ASSIGN_OR_RETURN(context.topology_change, PlanNodeStateChange(context.state.topology, name, state));
   return {};
@@ -114,6 +132,7 @@ Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState
 Result<TopologyChange> PlanNodeStateChange(const Topology& topology, const std::string& name, NodeState state) {
   const NodeInfo* node = FindNodeByName(topology, name);
   if (node == nullptr) return MakeError(ErrorCode::kNotFound, "there is no node named {:?}", name);
+  if (auto change = PlanUnstartedCellRemoval(topology, *node); change && state == NodeState::kRemoved) return *change;
   ROWAN_RETURN_IF_ERROR(CheckRemainingFailureDomains(topology, *node));
   if (const uint32_t count = CountPlacementGroups(topology)[node->id];
       count > 0 && node->is_live && state == NodeState::kRemoved) {

@@ -6,10 +6,13 @@
 #include "catalog/cluster_layout.h"
 #include "catalog/fence_inheritance.h"
 #include "catalog/placement.h"
+#include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
+
+constexpr Duration kAnnouncementInterval = 5s;
 
 // A node that has not reported to a new leader keeps its liveness until the timeout.
 std::vector<NodeInfo> FindLivenessChanges(const CatalogReplica& replica, const NodeMonitor& monitor) {
@@ -114,6 +117,24 @@ Task<Status> InitializeTopology(CatalogReplica& replica) {
                             MakeInitialTopology(replica.options(), replica.runtime().GetRandom()));
   const Status status = co_await replica.ProposeUntilApplied(ChangeTopologyCommand{.change = std::move(change)});
   co_return replica.state().topology.version ? Status() : status;
+}
+
+Task<> RunCatalogAnnouncer(CatalogReplica& replica) {
+  while (true) {
+    co_await replica.runtime().Sleep(kAnnouncementInterval);
+    const Topology& topology = replica.state().topology;
+    const AnnounceCatalogRequest request{GetMemberAddresses(topology, kCatalogGroup)};
+    std::vector<Address> addresses;
+    for (const auto& [id, node] : topology.nodes) {
+      if (!node.is_live && node.state != NodeState::kRemoved) addresses.push_back(node.address);
+    }
+    std::vector<Task<Result<Empty>>> calls;
+    calls.reserve(addresses.size());
+    for (const Address& address : addresses) {
+      calls.push_back(replica.context().rpc_client.Call(address, request, kTopologyPropagationTimeout));
+    }
+    co_await RunAll(std::move(calls));
+  }
 }
 
 Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {

@@ -11,4 +11,7 @@ Task<Status> InitializeTopology(CatalogReplica& replica);
 // Runs until it is cancelled. Each pass commits at most one change, which bounds the rate of topology versions.
 Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor);
 
+// Sends the catalog's addresses to the nodes that are not live, for as long as this member leads.
+Task<> RunCatalogAnnouncer(CatalogReplica& replica);
+
 }  // namespace rowan

@@ -262,7 +262,9 @@ Status PrepareRemoval(AdminClient& admin, const NodeInfo& node) {
   if (!is_meta) ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(admin, node));
   ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
   ROWAN_RETURN_IF_ERROR(admin.RefreshTopology());
-  ROWAN_RETURN_IF_ERROR(PlanNodeStateChange(admin.topology(), node.name, NodeState::kRemoved));
+  ROWAN_ASSIGN_OR_RETURN(const TopologyChange change,
+                         PlanNodeStateChange(admin.topology(), node.name, NodeState::kRemoved));
+  if (!change.removed_groups.empty()) return {};
   ROWAN_RETURN_IF_ERROR(NodeDependencies(status).CheckRemoval(node.id));
   const auto is_running = [&](const NodeStatus& other) { return other.info.id == node.id && other.info.is_live; };
   if (!is_meta || std::ranges::none_of(status.nodes, is_running)) return {};
@@ -279,11 +281,16 @@ Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments)
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
   ROWAN_RETURN_IF_ERROR(PrepareRemoval(*admin, node));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RemoveNodeRequest{admin->CreateRequestId(), node.name}));
-  ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {node.name}));
-  ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(node));
+  // A cell that has never started is removed as a whole.
+  const Result<TopologyChange> change = PlanNodeStateChange(admin->topology(), node.name, NodeState::kRemoved);
+  std::vector<std::string> names;
+  for (const NodeInfo& removed : change.ok() ? change->nodes : std::vector{node}) {
+    ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {names.emplace_back(removed.name)}));
+    ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(removed));
+  }
   ROWAN_RETURN_IF_ERROR(admin->RefreshTopology());
   ROWAN_RETURN_IF_ERROR(directory.UpdateAdminConfig(admin->topology()));
-  PrintResult(options, {{"name", node.name}}, fmt::format("Removed {}.", node.name));
+  PrintResult(options, {{"name", node.name}}, fmt::format("Removed {}.", fmt::join(names, ", ")));
   return {};
 }
 

@@ -15,6 +15,8 @@ namespace {
 // operations for this long may be stuck.
 constexpr Duration kOverloadTimeout = 2s;
 constexpr Duration kListTimeout = 1s;
+// Between two requests to servers of the other kind, which all hosts send during an outage of their own.
+constexpr Duration kReplacementSearchInterval = 3s;
 // Connect tries this many servers even if io_timeout has passed, or if one has refused this client for good.
 constexpr size_t kMinConnectAttempts = 4;
 // A server that answers pings may still be cut off or fenced, and each return to it then costs a stall. So the interval
@@ -152,6 +154,9 @@ Task<Status> ServerPool::DiscoverServers(size_t first_index) {
     const Status status = co_await RefreshServers(address);
     if (rpc_client_.HasCertificateError(address)) refusing_addresses.insert(address);
     if (status.ok() || refusing_addresses.size() == max_refusal_count) co_return status;
+    if (attempt >= servers_.size() && replacement_search_.size() == 0) {
+      replacement_search_.Spawn(FindReplacementServers());
+    }
     const bool is_final = runtime().Now() >= deadline || !IsRetryable(status.code);
     if (is_final && attempt >= std::min(servers_.size(), kMinConnectAttempts)) {
       co_return MakeError(ErrorCode::kUnavailable, "no {} answers: {}", GetKindName(options_.kind), status);
@@ -193,6 +198,7 @@ Task<Status> ServerPool::RefreshServers(Address address) {
     co_return MakeError(ErrorCode::kUnavailable, "{} knows no {}", address, GetKindName(options_.kind));
   }
   servers_ = std::move(servers);
+  other_servers_ = std::move(options_.kind == NodeKind::kSite ? list.gateways : list.sites);
   feature_version_ = std::max(feature_version_, list.feature_version);
   record_.Store(RetainedServers{servers_, feature_version_});
   // Each client has its own order, so that a failed server's clients spread over all others.
@@ -201,6 +207,19 @@ Task<Status> ServerPool::RefreshServers(Address address) {
   }
   MoveNearServersFirst();
   co_return {};
+}
+
+Task<> ServerPool::FindReplacementServers() {
+  if (!other_servers_.empty()) {
+    const Status status =
+        co_await RefreshServers(other_servers_[runtime().GetRandomBelow(other_servers_.size())].address);
+    // Before Connect has chosen one, there is no preferred address.
+    if (status.ok() && !preferred_address_.empty() &&
+        std::ranges::count(servers_, preferred_address_, &Endpoint::address) == 0) {
+      preferred_address_ = servers_.front().address;
+    }
+  }
+  co_await runtime().Sleep(kReplacementSearchInterval + runtime().GetRandomDuration(kReplacementSearchInterval));
 }
 
 const Address& ServerPool::SelectAddress(size_t path_index) const {
@@ -375,6 +394,10 @@ void ServerPool::ReportFailure(const Address& address, bool was_slow) {
   if (!options_.allows_failover) return;
   AvoidServer(address);
   if (address != current_address_) return;
+  if (replacement_search_.size() == 0 &&
+      std::ranges::all_of(servers_, [&](const Endpoint& server) { return IsAvoided(server.address); })) {
+    replacement_search_.Spawn(FindReplacementServers());
+  }
   const auto failed = std::ranges::find(servers_, address, &Endpoint::address);
   const size_t next_index = failed == servers_.end() ? 0 : (failed - servers_.begin() + 1) % servers_.size();
   LogDebug("failing over from {} to {}", address, servers_[next_index].name);

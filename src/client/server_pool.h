@@ -21,6 +21,8 @@ struct ServerPoolOptions {
   NodeKind kind = NodeKind::kGateway;
   // From the configuration; the pool learns the others from them.
   std::vector<Endpoint> servers;
+  // Those of the other kind. They are asked for the list if no server of `kind` answers, as after its replacement.
+  std::vector<Endpoint> other_servers;
   // The name of the first choice; if empty, one of the nearest sites, or the gateway that the cluster advises.
   std::string preferred_server;
   bool allows_failover = true;
@@ -138,6 +140,7 @@ class ServerPool {
   bool InheritServers();
   Task<Status> DiscoverServers(size_t first_index);
   Task<Status> RefreshServers(Address address);
+  Task<> FindReplacementServers();
   Task<> ChooseNearSites();
   void MoveNearServersFirst();
   const Address& SelectAddress(size_t path_index) const;
@@ -165,6 +168,7 @@ class ServerPool {
   TransferWindow download_window_{rpc_client_};
   bool keeps_transfers_on_near_server_ = false;
   std::vector<Endpoint> servers_;
+  std::vector<Endpoint> other_servers_ = options_.other_servers;
   FeatureVersion feature_version_ = kFeatureVersion1;
   RetainedRecord record_{options_.retained_memory, RecordKind::kServerPool};
   Address preferred_address_;
@@ -184,6 +188,7 @@ class ServerPool {
   Backoff loss_test_backoff_{runtime(), 1s, 16s};
   RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
+  TaskGroup replacement_search_;
   TaskGroup slowness_check_;
   TaskGroup silent_site_check_;
   TaskGroup loss_test_;

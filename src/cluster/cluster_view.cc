@@ -24,7 +24,10 @@ constexpr Duration kTopologySaveInterval = 500ms;
 constexpr Duration kWitnessSaveInterval = 50ms;
 constexpr Duration kWitnessForwardingDelay = 10ms;
 
+constexpr size_t kMaxSavedVolumes = 65536;
+
 using WitnessRecord = std::map<GroupId, CommitPoint>;
+using SavedVolumes = std::map<VolumeId, VolumeInfo>;
 
 // What a replica copies from the main loop's view when it is created.
 struct ReplicatedState {
@@ -37,6 +40,8 @@ struct ReplicatedState {
   uint64_t available_bytes = 0;
   bool are_stores_nearly_full = false;
   GatewayLoads gateway_loads;
+  // What a gateway had looked up before its start. It is used only until the catalog has answered.
+  std::shared_ptr<const SavedVolumes> initial_volumes = std::make_shared<SavedVolumes>();
   std::shared_ptr<ClientThrottle> client_throttle = std::make_shared<ClientThrottle>();
 };
 
@@ -60,6 +65,9 @@ struct ClusterView::State : ReplicatedState {
   GroupClient& GetGroupClient(GroupId group);
   std::vector<Address> GetGroupAddresses(GroupId group) const;
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
+
+  Task<Result<VolumeInfo>> FindVolume(VolumeId id);
+  Result<VolumeInfo> SaveVolume(Result<VolumeInfo> volume);
 
   Task<> RunHeartbeats();
   NodeReport CreateReport() const;
@@ -86,6 +94,8 @@ struct ClusterView::State : ReplicatedState {
   size_t peer_directory_version = 0;
   std::map<GroupId, GroupClient> group_clients;
   WitnessRecord witness_record;
+  SavedVolumes saved_volumes;
+  std::vector<Address> announced_addresses;  // Of the catalog.
 
   std::function<void(NodeReport&)> fill_report;
   std::function<Task<>(bool is_check)> refresh_report = [](bool /*is_check*/) -> Task<> { co_return; };
@@ -105,6 +115,7 @@ struct ClusterView::State : ReplicatedState {
 
   VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
   RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
+  RecordSaver volume_saver{runtime, "volumes", kTopologySaveInterval, [this] { return EncodeToString(saved_volumes); }};
   RecordSaver witness_saver{runtime, "witness", kWitnessSaveInterval, [this] { return EncodeToString(witness_record); },
                             RecordSaver::Method::kAlternate};
   TaskGroup tasks;
@@ -141,6 +152,14 @@ void ClusterView::State::RegisterHandlers() {
         if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
         co_return ListServers(request);
       });
+  rpc_server.Register<AnnounceCatalogRequest>(
+      [this](const PeerIdentity&, AnnounceCatalogRequest request) -> Task<Result<Empty>> {
+        if (runtime.Now() >= topology_expiry_time && request.addresses != announced_addresses) {
+          announced_addresses = std::move(request.addresses);
+          GetGroupClient(kCatalogGroup).SetMembers(GetGroupAddresses(kCatalogGroup));
+        }
+        co_return Empty();
+      });
   rpc_server.Register<GetLoadRequest>(
       [this](const PeerIdentity&, GetLoadRequest) -> Task<Result<LoadReport>> { co_return co_await CollectLoad(); });
 }
@@ -168,10 +187,38 @@ std::vector<Address> ClusterView::State::GetGroupAddresses(GroupId group) const 
   std::vector<Address> addresses = GetMemberAddresses(topology, group);
   if (group != kCatalogGroup) return addresses;
   // The saved topology may be older than the configuration, or the other way round.
-  for (const Address& address : options.catalog_addresses) {
-    if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+  for (const auto* known_addresses : {&options.catalog_addresses, &announced_addresses}) {
+    for (const Address& address : *known_addresses) {
+      if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+    }
   }
   return addresses;
+}
+
+// A saved location is as good as a cached one: a shard refuses a volume that it no longer has.
+Task<Result<VolumeInfo>> ClusterView::State::FindVolume(VolumeId id) {
+  if (const VolumeInfo* cached = volumes.FindCachedVolume(id)) co_return *cached;
+  Result<VolumeInfo> volume = SaveVolume(co_await volumes.FindVolume(id));
+  const auto saved = initial_volumes->find(id);
+  if (volume.code() != ErrorCode::kUnavailable || is_topology_confirmed || saved == initial_volumes->end() ||
+      topology.deleted_volumes.contains(id)) {
+    co_return volume;
+  }
+  volumes.RememberVolume(saved->second);
+  co_return saved->second;
+}
+
+// Returns `volume`.
+Result<VolumeInfo> ClusterView::State::SaveVolume(Result<VolumeInfo> volume) {
+  if (!volume.ok() || self.kind != NodeKind::kGateway) return volume;
+  if (seed != nullptr) {
+    seed->main_view.Post([info = *volume](State& main_view) { std::ignore = main_view.SaveVolume(info); });
+  } else if (VolumeInfo& saved = saved_volumes[volume->id]; EncodeToString(saved) != EncodeToString(*volume)) {
+    saved = *volume;
+    if (saved_volumes.size() > kMaxSavedVolumes) saved_volumes.erase(saved_volumes.begin());
+    volume_saver.ScheduleSave();
+  }
+  return volume;
 }
 
 void ClusterView::State::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {
@@ -253,6 +300,7 @@ Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& respo
   const Status status = ApplyTopologyUpdate(response);
   if (topology.version != previous_version) IndexTopology();
   if (topology.version != previous_version || !is_topology_confirmed) topology_changed.NotifyAll();
+  if (!is_topology_confirmed && !initial_volumes->empty()) volumes.ForgetAllVolumes();
   is_topology_confirmed |= status.ok();
   if (status.ok()) topology_expiry_time = send_time + kTopologyPropagationTimeout;
   return status;
@@ -309,7 +357,10 @@ Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response
   for (const Buffer& encoded : response.changes) {
     ROWAN_ASSIGN_OR_RETURN(const TopologyChange change, Decode<TopologyChange>(encoded));
     ROWAN_RETURN_IF_ERROR(ApplyTopologyChange(change, topology));
-    for (const VolumeId volume : change.added_deleted_volumes) volumes.ForgetVolume(volume);
+    for (const VolumeId volume : change.added_deleted_volumes) {
+      volumes.ForgetVolume(volume);
+      if (saved_volumes.erase(volume) > 0) volume_saver.ScheduleSave();
+    }
     for (const VolumeId volume : change.moved_volumes) volumes.ForgetVolume(volume);
   }
   return {};
@@ -361,6 +412,8 @@ Task<Status> ClusterView::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->LoadDiskId());
   ROWAN_CO_ASSIGN_OR_RETURN(state_->topology, co_await state_->topology_saver.Load<Topology>());
   ROWAN_CO_ASSIGN_OR_RETURN(state_->witness_record, co_await state_->witness_saver.Load<WitnessRecord>());
+  ROWAN_CO_ASSIGN_OR_RETURN(state_->saved_volumes, co_await state_->volume_saver.Load<SavedVolumes>());
+  state_->initial_volumes = std::make_shared<SavedVolumes>(state_->saved_volumes);
   state_->IndexTopology();
   state_->RegisterHandlers();
   state_->checker =
@@ -410,11 +463,11 @@ std::optional<Problem> ClusterView::FindDiskProblem() const { return state_->che
 Task<> ClusterView::RefreshDiskProblem() { return state_->checker->RefreshDiskProblem(); }
 
 const VolumeInfo* ClusterView::FindCachedVolume(VolumeId volume) { return state_->volumes.FindCachedVolume(volume); }
-Task<Result<VolumeInfo>> ClusterView::FindVolume(VolumeId volume) { return state_->volumes.FindVolume(volume); }
+Task<Result<VolumeInfo>> ClusterView::FindVolume(VolumeId volume) { return state_->FindVolume(volume); }
 void ClusterView::ForgetVolume(VolumeId volume) { state_->volumes.ForgetVolume(volume); }
 
 Task<Result<VolumeInfo>> ClusterView::FindVolumeByName(std::string name) {
-  return state_->volumes.FindVolumeByName(std::move(name));
+  co_return state_->SaveVolume(co_await state_->volumes.FindVolumeByName(std::move(name)));
 }
 
 Status ClusterView::CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name,

@@ -18,6 +18,7 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
   for (const auto& [id, group] : change.placement_groups) topology.placement_groups[id.value() - 1] = group;
   for (const NodeInfo& node : change.nodes) topology.nodes[node.id] = node;
   for (const GroupInfo& group : change.groups) topology.groups[group.id] = group;
+  for (const GroupId group : change.removed_groups) topology.groups.erase(group);
   if (change.grants) topology.grants = *change.grants;
   for (const auto& [client_name, limit] : change.rate_limits) {
     topology.rate_limits.erase(client_name);

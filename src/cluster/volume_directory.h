@@ -20,6 +20,7 @@ class VolumeDirectory {
   const VolumeInfo* FindCachedVolume(VolumeId volume) { return cache_.Find(volume); }
   Task<Result<VolumeInfo>> FindVolume(VolumeId volume);
   Task<Result<VolumeInfo>> FindVolumeByName(std::string name);
+  void RememberVolume(const VolumeInfo& volume) { cache_.Insert(volume.id, volume); }
   void ForgetVolume(VolumeId volume);
   void ForgetAllVolumes();
 

@@ -19,6 +19,8 @@ constexpr Duration kMinPassInterval = 1s;
 constexpr Duration kShortGracePeriod = 500ms;
 // Candidates wait at most this long for others to fill the window, because their sources may die meanwhile.
 constexpr Duration kMaxScanDuration = 50ms;
+// From here on some stores refuse writes.
+constexpr double kFullStoreFill = 0.98;
 constexpr size_t kMaxPagesPerStep = 256;
 constexpr size_t kMaxPackedBytes = kMiB;
 
@@ -114,6 +116,8 @@ Task<> Compactor::Run() {
     const bool is_regular = runtime.Now() >= regular_time;
     if (!is_regular && pacer_.store_fill() <= kLazyStoreFill) continue;
     const Status status = co_await RunPeriodicPass(is_regular);
+    // A write that waits for space asks only its own shard.
+    if (is_regular && pacer_.store_fill() >= kFullStoreFill) std::ignore = co_await collector_.PurgeDeletedSnapshots();
     if (!status.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), status);
     if (is_regular) regular_time = runtime.Now() + options_.compaction_interval;
   }
@@ -215,6 +219,7 @@ Task<uint64_t> Compactor::RelocateAll(Candidates candidates, Limits limits) {
   for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
     rewriter_.RecordResult(byte_count.code());
     if (byte_count.ok()) relocated_bytes += *byte_count;
+    if (!byte_count.ok()) LogDebug("shard {}: a relocation failed: {}", shard_.group().id(), byte_count.status());
     if (limits.retries_by_object && byte_count.code() == ErrorCode::kNoSpace) {
       std::ranges::copy(batches[batch_index], std::back_inserter(refused_candidates));
     }

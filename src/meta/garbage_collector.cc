@@ -13,6 +13,7 @@ constexpr size_t kMaxListedInodes = 64 * 1024;
 constexpr size_t kInodesPerYield = 256;
 constexpr Duration kMaxRoundDuration = 3s;
 constexpr Duration kWatermarkPollInterval = 100ms;
+constexpr Duration kMinPurgeAge = 2s;
 
 }  // namespace
 
@@ -57,6 +58,25 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
     is_waiting = waits_for_watermarks && has_recent_objects && !report.has_more_work;
   } while ((report.has_more_work || is_waiting) && runtime_.Now() < deadline);
   co_return report;
+}
+
+Task<Result<bool>> GarbageCollector::PurgeDeletedSnapshots() {
+  const auto has_deleted_snapshots = [this](VolumeId volume) {
+    const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
+    return summary.ok() && summary->has_deleted_snapshots;
+  };
+  for (Duration min_age = ShardOptions::kDeletedSnapshotLifetime; min_age > Duration::zero();) {
+    if (std::ranges::none_of(shard_.state().queries().ListVolumes(), has_deleted_snapshots)) break;
+    min_age = min_age < kMinPurgeAge ? Duration::zero() : min_age / 2;
+    // An age needs the clocks to agree, and the last step does not.
+    if (!(co_await expiry_monitor_.PurgeSnapshots(min_age)).ok()) continue;
+    ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport report, co_await Collect(Duration::zero()));
+    if (report.deleted_bytes == 0 && !report.has_more_work) continue;
+    LogWarning("shard {}: the stores are full, so snapshots that were deleted over {:.0f} s ago have been purged",
+               shard_.group().id(), ConvertToSeconds(min_age));
+    co_return true;
+  }
+  co_return false;
 }
 
 Task<Status> GarbageCollector::ProposeReclamation() {

@@ -16,6 +16,8 @@ class GarbageCollector {
 
   // One bounded round. With `waits_for_watermarks`, it also deletes objects that were written within the last second.
   Task<Result<GarbageReport>> Collect(Duration grace_period, bool waits_for_watermarks = false);
+  // For full stores: purges deleted snapshots, roughly the oldest first, until that frees space. False if it does not.
+  Task<Result<bool>> PurgeDeletedSnapshots();
   bool HasDeletedSince(TimePoint time) const { return last_deletion_time_ >= time; }
 
  private:

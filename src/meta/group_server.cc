@@ -7,7 +7,8 @@
 namespace rowan {
 namespace {
 
-std::vector<Witness> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes, bool is_shard) {
+std::vector<Witness> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes,
+                                   bool is_shard) {
   std::vector<Witness> witnesses;
   const auto add_witness = [&](const NodeInfo& node) {
     const bool is_witness = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
@@ -27,7 +28,9 @@ GroupServer::GroupServer(Runtime& runtime, LoopContext::Seed seed, MetaOptions o
       raft_host_(
           runtime, context_.rpc_client, context_.rpc_server,
           {context_.cluster.self().id, context_.cluster.self().address}, options_.raft,
-          [this] { return ListWitnesses(context_.cluster.topology(), options_.catalog.initial_nodes, /*is_shard=*/!catalog_); },
+          [this] {
+            return ListWitnesses(context_.cluster.topology(), options_.catalog.initial_nodes, /*is_shard=*/!catalog_);
+          },
           std::move(reserve)) {}
 
 GroupServer::~GroupServer() { context_.rpc_server.Stop(); }

@@ -8,6 +8,8 @@ namespace rowan {
 namespace {
 
 constexpr Duration kPageTimeout = 10s;
+// The volume is unavailable for this long if the target fails during the cutover.
+constexpr Duration kFrozenPageTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 // The volume is frozen when this few changed records remain, or when the copy has not caught up within the time.
 constexpr size_t kFreezeBacklogCount = 1024;
@@ -31,19 +33,27 @@ Task<> VolumeMover::RunMove(MoveShardVolumeRequest request) {
 
 Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
   ++context_.runtime.metrics().GetValue("shard_move_attempts_total");
-  const ReceiveVolumeRequest page{request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
+  ReceiveVolumeRequest page{request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
   ArrivalState state = ArrivalState::kClearing;
   while (state == ArrivalState::kClearing) {
-    ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page));
+    ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page, kPageTimeout));
   }
   if (state != ArrivalState::kActivated) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw}));
-    ROWAN_CO_RETURN_IF_ERROR(co_await CopyVolume(page));
+    if (const Status status = co_await CopyVolume(page); !status.ok()) {
+      // The target has superseded all earlier attempts, and only the last page of this one activates it.
+      std::ignore = co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw});
+      co_return status;
+    }
+    ++page.page_number;
+    page.changes.clear();
+    page.is_last = true;
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page, kPageTimeout));
   }
   co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kFinish})).status();
 }
 
-Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
+Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
   shard_.state().migrations().BeginExport(page.volume);
   const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
   const auto read_page = [this](ShardState& state) -> Result<ExportPage> {
@@ -55,12 +65,12 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
   };
   std::optional<TimePoint> freeze_deadline;
   bool is_frozen = false;
-  while (!page.is_last) {
+  for (bool is_complete = false; !is_complete;) {
     ROWAN_CO_ASSIGN_OR_RETURN(ExportPage exported, co_await shard_.RunQuery(read_page));
     ++page.page_number;
     page.changes = std::move(exported.changes);
-    page.is_last = is_frozen && exported.backlog_count == 0;
-    ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page));
+    is_complete = is_frozen && exported.backlog_count == 0;
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page, is_frozen ? kFrozenPageTimeout : kPageTimeout));
     if (is_frozen || exported.is_scanning) continue;
     if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
     if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {
@@ -72,9 +82,9 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
   co_return {};
 }
 
-Task<Result<ArrivalState>> VolumeMover::SendPage(const ReceiveVolumeRequest& page) {
+Task<Result<ArrivalState>> VolumeMover::SendPage(const ReceiveVolumeRequest& page, Duration timeout) {
   ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state,
-                            co_await context_.cluster.GetGroupClient(page.group).Call(page, kPageTimeout));
+                            co_await context_.cluster.GetGroupClient(page.group).Call(page, timeout));
   if (shard_.group().GetLeaderTerm() != term_) co_return shard_.group().MakeNotLeaderError();
   co_return state;
 }

@@ -21,8 +21,9 @@ class VolumeMover {
  private:
   Task<> RunMove(MoveShardVolumeRequest request);
   Task<Status> RunAttempt(MoveShardVolumeRequest request);
-  Task<Status> CopyVolume(ReceiveVolumeRequest page);
-  Task<Result<ArrivalState>> SendPage(const ReceiveVolumeRequest& page);
+  // Freezes the volume and sends all its records, but does not activate the target. `page` is then the last one sent.
+  Task<Status> CopyVolume(ReceiveVolumeRequest& page);
+  Task<Result<ArrivalState>> SendPage(const ReceiveVolumeRequest& page, Duration timeout);
   Task<Result<Empty>> ProposeMigrationStep(AdvanceMigration command);
 
   NodeContext context_;

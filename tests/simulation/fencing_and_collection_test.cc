@@ -115,13 +115,13 @@ TEST_F(CollectionTest, LeasedMapThatCompactionHasOutdatedIsDroppedWhileAStoreIsD
   for (int count = 0; count < 3; ++count) ASSERT_THAT(read_block(0), IsOk());
   ASSERT_GT(cluster_->GetMetric("gateway_leased_maps_total"), 0U);
 
-  GetHost("store-0").Kill();
   for (int count = 0; count < 30 && cluster_->GetMetric("shard_deleted_objects_total") == 0; ++count) {
     ASSERT_THAT(Run(cluster_->CallShard(CollectGarbageRequest{volume_.group})), IsOk());
     cluster_->RunFor(100ms);
     renew_lease();
   }
   ASSERT_GT(cluster_->GetMetric("shard_deleted_objects_total"), 0U);
+  GetHost("store-0").Kill();
   EXPECT_THAT(read_block(4 * kKiB), IsOk());
   EXPECT_EQ(cluster_->GetMetric("gateway_read_restarts_total"), 1U);
 }

@@ -49,6 +49,18 @@ void AddOpenReleases(pid_t process_id, const std::string& device, std::set<Relea
   }
 }
 
+// The paths below a bind mount do not name its release, but its root in mountinfo does.
+void AddBindMountedReleases(pid_t process_id, dev_t device, std::set<ReleaseNumber>& releases) {
+  const std::string expected_device = fmt::format("{}:{}", major(device), minor(device));
+  std::istringstream mounts(ReadProcessFile(process_id, "mountinfo"));
+  for (std::string line; std::getline(mounts, line);) {
+    std::string mount_id, parent_id, actual_device, root;
+    std::istringstream(line) >> mount_id >> parent_id >> actual_device >> root;
+    if (actual_device != expected_device || !root.starts_with("/releases/")) continue;
+    for (const ReleaseNumber number : ParseReleaseNumbers(root)) releases.insert(number);
+  }
+}
+
 struct SearchResult {
   std::optional<std::set<ReleaseNumber>> open_releases;  // Absent if the mount's device is unknown.
   Duration cpu_time{};
@@ -57,10 +69,15 @@ struct SearchResult {
 SearchResult FindOpenReleases(const std::string& mount_point) {
   const Duration start_time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   const std::string device = FormatDevice(mount_point);
-  if (device.empty()) return {};
+  const std::optional<dev_t> device_number = FindDeviceNumber(mount_point);
+  if (device.empty() || !device_number) return {};
   std::set<ReleaseNumber> releases;
+  std::set<std::string> mount_namespaces;
   for (const pid_t process_id : ListNumericEntries("/proc")) {
     if (process_id != getpid()) AddOpenReleases(process_id, device, releases);
+    if (mount_namespaces.insert(ReadLink(fmt::format("/proc/{}/ns/mnt", process_id))).second) {
+      AddBindMountedReleases(process_id, *device_number, releases);
+    }
   }
   return {std::move(releases), ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_time};
 }

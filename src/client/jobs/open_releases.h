@@ -16,8 +16,9 @@ class OpenReleaseFinder {
   OpenReleaseFinder(PosixRuntime& runtime, std::string mount_point)
       : runtime_(runtime), mount_point_(std::move(mount_point)) {}
 
-  // Those of `releases` in which the last search found no open file, mapping or working directory. It starts the next
-  // search in the background, unless `releases` is empty or the searches would exceed their share of the CPU.
+  // Those of `releases` in which the last search found no open file, mapping, working directory or bind mount. It
+  // starts the next search in the background, unless `releases` is empty or the searches would exceed their share of
+  // the CPU.
   std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
 
  private:

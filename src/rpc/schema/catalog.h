@@ -28,6 +28,8 @@ struct TopologyChange {
   static constexpr size_t kBaseFieldCount = 9;
   FeatureVersion feature_version;  // Zero if it does not change.
   RateLimits rate_limits;          // RateLimit() removes one.
+  // Shards that have never started. Needs feature version 4.
+  std::vector<GroupId> removed_groups;
 };
 
 // At most one of `topology` and `changes` is set; neither if the sender's version is current.
@@ -59,6 +61,14 @@ struct HeartbeatRequest {
   RateUsages rate_usages;
 
   NodeId GetSender() const { return report.node; }
+};
+
+// From the catalog's leader to a silent node, which may know only the addresses of servers that have been replaced.
+struct AnnounceCatalogRequest {
+  static constexpr Method kMethod{286, "AnnounceCatalog", Role::kServer, MethodKind::kDiscovery};
+  using Response = Empty;
+
+  std::vector<Address> addresses;
 };
 
 // A fresh read: by `volume` if it is set (kStale if it was deleted), and otherwise by `name` (kNotFound).

@@ -105,15 +105,17 @@ TEST(Stores, DeadStoreIsReplacedAfterTheTimeoutAndRefilledWhenItReturns) {
   EXPECT_TRUE(cluster.WaitUntil([&] { return CountGroupsOf(cluster, "store-1") == 48; }));
 }
 
-TEST(Stores, NothingIsReplacedWhileTwoFailureDomainsAreDown) {
+TEST(Stores, NothingIsReplacedWhileThreeFailureDomainsAreDown) {
   TestCluster cluster({.store_count = 8});
   const uint32_t group_count = CountGroupsOf(cluster, "store-0");
   cluster.GetHost("store-0").Kill();
   cluster.GetHost("store-1").Kill();
+  cluster.GetHost("store-2").Kill();
   cluster.simulator().RunFor(2min);
   EXPECT_EQ(CountGroupsOf(cluster, "store-0"), group_count);
-  EXPECT_THAT(cluster.GetStatus().problems, Contains(HasSubstr("2 failure domains are down")));
+  EXPECT_THAT(cluster.GetStatus().problems, Contains(HasSubstr("3 failure domains are down")));
   cluster.StartNode("store-1");
+  cluster.StartNode("store-2");
   cluster.simulator().RunFor(20s);
   EXPECT_EQ(CountGroupsOf(cluster, "store-0"), group_count);
   EXPECT_TRUE(cluster.WaitUntil([&] { return CountGroupsOf(cluster, "store-0") == 0; }));

@@ -62,7 +62,10 @@ struct PlacementModel {
       const PlacementGroup& previous = topology.placement_groups[id.value() - 1];
       const size_t min_source_count = std::max(next.data_fragment_count, 2U);
       RC_ASSERT(next.data_fragment_count == previous.data_fragment_count);
-      if (next.previous_stores.empty()) {
+      if (next.is_closed != previous.is_closed) {
+        RC_ASSERT(next.is_closed && next.epoch == previous.epoch + 1 && next.stores == previous.stores);
+        RC_ASSERT(previous.previous_stores.empty() && next.previous_stores.empty());
+      } else if (next.previous_stores.empty()) {
         RC_ASSERT(next.epoch == previous.epoch && next.stores == previous.stores);
         RC_ASSERT(observations.filled_stores[id].size() >= min_source_count);
       } else {
@@ -75,7 +78,7 @@ struct PlacementModel {
           RC_ASSERT((IsNew(next, store) ? topology.nodes.at(store).is_live : store == previous.stores[index]));
           live_count += topology.nodes.at(store).is_live ? 1 : 0;
         }
-        RC_ASSERT(live_count > min_source_count);
+        RC_ASSERT(live_count > next.data_fragment_count);
       }
       observations.filled_stores.erase(id);
     }
