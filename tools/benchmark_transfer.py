@@ -39,7 +39,7 @@ def time_steps(cluster: Cluster, source: Path) -> Iterator[float]:
 
     cluster.run("volume", "create", "assets")
     yield time_command("import", source, "assets")
-    yield time_command("import", source, "assets")
+    yield time_command("import", source, "assets", "--trust-times")
     yield time_command("export", "assets", cluster.root / "export")
     subprocess.run(["diff", "-r", source, cluster.root / "export"], check=True)
     cluster.run("snapshot", "create", "assets", "old")
@@ -49,8 +49,8 @@ def time_steps(cluster: Cluster, source: Path) -> Iterator[float]:
     yield time_command("gc")
     for directory in sorted(source.iterdir())[1::2]:
         shutil.rmtree(directory)
-    yield time_command("import", source, "assets", "--delete", "--exclude", "*.log", "--dry-run")
-    yield time_command("import", source, "assets", "--delete", "--exclude", "*.log", "--keep-going")
+    yield time_command("import", source, "assets", "--delete", "--exclude", "*.log", "--dry-run", "--trust-times")
+    yield time_command("import", source, "assets", "--delete", "--exclude", "*.log", "--keep-going", "--trust-times")
 
 
 def main() -> None:

@@ -109,6 +109,13 @@ class MirrorProcess {
       co_return MakeError(result.code(), "cannot mirror volume {:?}: {}", volume.name, result.status());
     }
     ReportResult(volume, *result, update);
+    if (result->lost_file_count > 0) {
+      co_return MakeError(
+          ErrorCode::kIoError,
+          "volume {0:?} has lost data, so {1} of its files cannot be read in the mirror either; restore or "
+          "delete the files that `rowan fsck {0}` lists",
+          volume.name, result->lost_file_count);
+    }
     co_return Status();
   }
 

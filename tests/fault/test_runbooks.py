@@ -237,17 +237,24 @@ def test_mirror_resumes_after_damaged_files_are_repaired(create_small_cluster):
     clear_caches(cluster)
     assert "`rowan fsck shots`" in cluster.run(*mirror_arguments, check=False, timeout=TIMEOUT).stderr
     copy = standby.mount("shots").path
-    assert [path.name for path in copy.iterdir()] == ["frame"]
+    assert (copy / "intact").read_bytes() == b"intact"
+    for name in contents:
+        with pytest.raises(OSError, match="Input/output error"):
+            (copy / name).read_bytes()
 
     import_file(cluster, "shots:/restored", contents["restored"])
     live = cluster.mount("shots").path
     (live / "shortened").write_bytes(b"short")
     (live / "deleted").unlink()
     [result] = json.loads(cluster.run(*mirror_arguments, "--json", timeout=TIMEOUT).stdout)
-    assert result["skipped_snapshots"] == ["damaged"]
+    assert result["skipped_snapshots"] == []
+    assert export_file(standby, "shots@damaged:/intact") == b"intact"
     assert {path.name: path.read_bytes() for path in copy.iterdir()} == {
         "frame": CONTENT, "intact": b"intact", "restored": contents["restored"], "shortened": b"short"}
     cluster.run("snapshot", "delete", "shots", "damaged", "--purge")
+    # The mirror's hidden snapshot has the replaced files, unless an update follows their reclamation.
+    wait_until(lambda: cluster.run_json("volume", "show", "shots")["inode_count"] == 5, "they are freed", TIMEOUT)
+    cluster.run(*mirror_arguments)
 
     def is_consistent():
         cluster.run("gc", check=False)

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "rpc/schema/lost_data.h"
 
 namespace rowan {
 namespace {
@@ -54,17 +55,17 @@ class RoundCopier {
         data_view_{plan.first_page.volume, plan.data_version},
         writer_(writer),
         epoch_(plan.epoch),
-        progress_(progress) {}
+        progress_(progress),
+        lost_offsets_(plan.lost_offsets) {}
 
   Task<RoundOutcome> Run(ReadMirrorPageRequest first_page) {
     const Status status = co_await RunUntilFirstCompletes(CopyPages(std::move(first_page)), failure_.Get());
-    co_return RoundOutcome{status, unreadable_range_};
+    co_return RoundOutcome{status, unreadable_range_, lost_offsets_, recovered_files_};
   }
 
  private:
   Task<Status> CopyPages(ReadMirrorPageRequest request) {
     TaskGroup checkpoints;
-    uint64_t page_number = 0;
     Checkpoint saved = Checkpoint::Decode(request.cursor);
     request.cursor = saved.page_cursor;
     do {
@@ -82,27 +83,73 @@ class RoundCopier {
       }
       if (const size_t change_count = page.changes.CountChanges(); change_count > 0) {
         co_await link_.rate_limiter.Acquire(EncodeToString(page.changes).size());
-        ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number, std::move(page.changes)}));
+        ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number_, std::move(page.changes)}));
         progress_.metadata_change_count += change_count;
       }
       auto copies = std::make_unique<TaskGroup>();
       for (const auto& [inode, range] : page.data_ranges) {
         co_await StartCopies(*copies, inode, range);
       }
-      ROWAN_CO_RETURN_IF_ERROR(co_await StartSparseCopies(page, request.cursor, position, copies, checkpoints));
+      ROWAN_CO_RETURN_IF_ERROR(co_await StartSparseCopies(page, request.cursor, position, copies, &checkpoints));
       checkpoints.Spawn(SaveCursorAfter(std::move(copies), page.next_cursor));
       request.cursor = std::move(page.next_cursor);
     } while (!request.cursor.empty());
     co_await checkpoints.Join();
+    if (!failure_.is_set() && !ReadsLaterVersion()) ROWAN_CO_RETURN_IF_ERROR(co_await RecoverLostFiles());
     failure_.Set(Status());
     co_return co_await failure_.Get();
   }
 
+  bool ReadsLaterVersion() const { return data_view_.snapshot != source_view_.snapshot; }
+
+  // Copies in full each file that an earlier round or run has omitted, if the source can read it now.
+  Task<Status> RecoverLostFiles() {
+    std::vector<InodeId> files;
+    std::vector<Task<Result<BufferList>>> probes;
+    for (const auto& [inode, offset] : lost_offsets_) {
+      if (newly_lost_files_.contains(inode)) continue;
+      files.push_back(inode);
+      probes.push_back(link_.ReadSourceIfLinked(source_view_, inode, {offset, kMaxPieceBytes}));
+    }
+    const std::vector<Result<BufferList>> results = co_await RunAll(std::move(probes));
+    for (size_t index = 0; index < files.size(); ++index) {
+      if (IsDataLost(results[index].status())) continue;
+      ROWAN_CO_RETURN_IF_ERROR(results[index]);
+      const InodeId inode = files[index];
+      lost_offsets_.erase(inode);
+      ROWAN_CO_RETURN_IF_ERROR(co_await CopyWholeFile(inode));
+      if (!lost_offsets_.contains(inode)) recovered_files_.push_back(inode);
+    }
+    co_return Status();
+  }
+
+  Task<Status> CopyWholeFile(InodeId inode) {
+    const Result<Attributes> attributes = co_await link_.QuerySource(source_view_, GetAttributesQuery{inode});
+    if (attributes.ok() ? attributes->link_count == 0 : attributes.code() == ErrorCode::kStale) co_return Status();
+    ROWAN_CO_RETURN_IF_ERROR(attributes);
+    const FileRange whole_file{inode, {0, attributes->size}};
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number_, {.holes = {whole_file}}}));
+    const MirrorPage page{.sparse_ranges = {whole_file}};
+    auto copies = std::make_unique<TaskGroup>();
+    ROWAN_CO_RETURN_IF_ERROR(co_await StartSparseCopies(page, "", PagePosition(), copies, /*checkpoints=*/nullptr));
+    co_await copies->Join();
+    co_return Status();
+  }
+
+  // Lets the round go on without `inode`, if `error` proves a loss and the mirror can record it.
+  Task<bool> OmitLostFile(InodeId inode, uint64_t offset, Status error) {
+    if (!IsDataLost(error) || ReadsLaterVersion() || writer_.feature_version() < kFeatureVersion4) co_return false;
+    if (!(co_await SendStep(MarkLostData{inode, offset})).ok()) co_return false;
+    lost_offsets_[inode] = offset;
+    newly_lost_files_.insert(inode);
+    co_return true;
+  }
+
   // Copies the `sparse_ranges` of `page` from `position` on. Each checkpoint takes `copies`, and leaves a new group.
   Task<Status> StartSparseCopies(const MirrorPage& page, std::string page_cursor, PagePosition position,
-                                 std::unique_ptr<TaskGroup>& copies, TaskGroup& checkpoints) {
+                                 std::unique_ptr<TaskGroup>& copies, TaskGroup* checkpoints) {
     // The command of an earlier release could not resume from within a page.
-    const bool saves_positions = writer_.feature_version() >= kFeatureVersion4;
+    const bool saves_positions = checkpoints != nullptr && writer_.feature_version() >= kFeatureVersion4;
     uint64_t unsaved_bytes = 0;
     for (; position.range_index < page.sparse_ranges.size(); ++position.range_index, position.offset = 0) {
       const auto [inode, range] = page.sparse_ranges[position.range_index];
@@ -119,8 +166,8 @@ class RoundCopier {
             if (!saves_positions || unsaved_bytes < kSparseCheckpointBytes) continue;
             unsaved_bytes = 0;
             position.offset = data.offset;
-            checkpoints.Spawn(SaveCursorAfter(std::exchange(copies, std::make_unique<TaskGroup>()),
-                                              Checkpoint{page_cursor, position}.Encode()));
+            checkpoints->Spawn(SaveCursorAfter(std::exchange(copies, std::make_unique<TaskGroup>()),
+                                               Checkpoint{page_cursor, position}.Encode()));
           }
         }
         position.offset = found.end_offset;
@@ -130,7 +177,8 @@ class RoundCopier {
   }
 
   Task<> StartCopies(TaskGroup& copies, InodeId inode, ByteRange range) {
-    while (range.length > 0) {
+    // RecoverLostFiles copies a file with lost data as a whole.
+    while (range.length > 0 && !lost_offsets_.contains(inode)) {
       const uint64_t length = std::min(range.length, kMaxPieceBytes - range.offset % kMaxPieceBytes);
       Semaphore::Permit permit = co_await link_.window.Acquire(std::max(length, kMinPieceCostBytes));
       co_await link_.rate_limiter.Acquire(length);
@@ -147,10 +195,11 @@ class RoundCopier {
 
   Task<Status> CopyPiece(InodeId inode, ByteRange range) {
     // What a later version lacks, the pages up to that version remove.
-    const bool reads_later_version = data_view_.snapshot != source_view_.snapshot;
+    const bool reads_later_version = ReadsLaterVersion();
     Result<BufferList> data = co_await (reads_later_version ? link_.ReadSourceIfLinked(data_view_, inode, range)
                                                             : link_.ReadSource(data_view_, inode, range));
     if (!data.ok()) {
+      if (co_await OmitLostFile(inode, range.offset, data.status())) co_return Status();
       unreadable_range_ = {inode, range};
       co_return data.status();
     }
@@ -191,6 +240,10 @@ class RoundCopier {
   Semaphore checkpoint_mutex_{1};  // Pages acquire it in their order.
   TimePoint next_checkpoint_time_;
   std::optional<FileRange> unreadable_range_;
+  uint64_t page_number_ = 0;
+  std::map<InodeId, uint64_t> lost_offsets_;  // The mirror has recorded each of them.
+  std::set<InodeId> newly_lost_files_;
+  std::vector<InodeId> recovered_files_;
 };
 
 }  // namespace

@@ -13,11 +13,15 @@ struct RoundPlan {
   // The snapshot from which the data is read: `first_page.target_snapshot`, or BeginMirrorRound::min_finish_version.
   Version data_version;
   uint64_t epoch = 0;
+  std::map<InodeId, uint64_t> lost_offsets;  // As in MirrorStatus.
 };
 
 struct RoundOutcome {
   Status status;
   std::optional<FileRange> unreadable_range;  // Set if the source has failed to return it.
+  // As in MirrorStatus once the round has finished with `recovered_files`.
+  std::map<InodeId, uint64_t> lost_offsets;
+  std::vector<InodeId> recovered_files;
 };
 
 // Copies from `plan.first_page` to the end. `writer` has the client with which the round has begun `plan.epoch`.

@@ -67,7 +67,7 @@ class MirrorUpdate {
       co_return MakeError(ErrorCode::kConflict, "the session has expired, or another `rowan mirror` has taken over");
     }
     ROWAN_CO_RETURN_IF_ERROR(status);
-    co_return MirrorResult{status_.source_version, std::move(skipped_snapshots_)};
+    co_return MirrorResult{status_.source_version, std::move(skipped_snapshots_), status_.lost_offsets.size()};
   }
 
  private:
@@ -245,7 +245,8 @@ class MirrorUpdate {
     const RoundPlan plan{
         {source_.group, source_.id, std::max(base, status_.round_staged_version), version, status_.round_cursor},
         std::max(version, status_.round_min_finish_version),
-        status_.epoch};
+        status_.epoch,
+        status_.lost_offsets};
     const RoundOutcome outcome = co_await CopyRound(link_, plan, *writer_, progress_);
     unreadable_range_ = outcome.unreadable_range;
     ROWAN_CO_RETURN_IF_ERROR(outcome.status);
@@ -255,7 +256,9 @@ class MirrorUpdate {
       co_return Status();
     }
     UpdateMirrorRequest request{target_.group, target_.id, status_.epoch};
-    ROWAN_CO_ASSIGN_OR_RETURN(request.step, co_await MakeFinishStep(version, is_last));
+    ROWAN_CO_ASSIGN_OR_RETURN(FinishMirrorRound step, co_await MakeFinishStep(version, is_last));
+    step.recovered_files = outcome.recovered_files;
+    request.step = std::move(step);
     Result<std::vector<std::string>> skipped_snapshots = co_await link_.CallTarget(request);
     // A publish of the mirror holds it, for a bounded time.
     for (Backoff backoff(link_.runtime(), 5ms, 200ms); skipped_snapshots.code() == ErrorCode::kVolumeHeld;) {
@@ -263,7 +266,7 @@ class MirrorUpdate {
       skipped_snapshots = co_await link_.CallTarget(request);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(skipped_snapshots_, std::move(skipped_snapshots));
-    status_ = {.source_version = version, .epoch = status_.epoch + 1};
+    status_ = {.source_version = version, .epoch = status_.epoch + 1, .lost_offsets = outcome.lost_offsets};
     co_return co_await DeleteHiddenSnapshotsIfPassed(base);
   }
 

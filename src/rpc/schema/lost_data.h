@@ -12,10 +12,13 @@ namespace rowan {
 // it is corrupt.
 inline constexpr std::string_view kLostCopiesMessage = "no store has object";
 inline constexpr std::string_view kLostFragmentsMessage = "too few stores have object";
+// Of the kIoError for a file that a mirror could not copy: see MarkLostData.
+inline constexpr std::string_view kLostAtSourceMessage = "the source of the mirror had lost its data";
 
 inline bool IsDataLost(const Status& read_error) {
   return read_error.message.find(kLostCopiesMessage) != std::string::npos ||
-         read_error.message.find(kLostFragmentsMessage) != std::string::npos;
+         read_error.message.find(kLostFragmentsMessage) != std::string::npos ||
+         read_error.message.find(kLostAtSourceMessage) != std::string::npos;
 }
 
 }  // namespace rowan

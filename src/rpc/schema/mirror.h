@@ -120,9 +120,21 @@ struct FinishMirrorRound {
   static constexpr size_t kBaseFieldCount = 5;
   // The source's, beyond which a promotion must continue, even if those files are gone. Feature version 4.
   InodeId last_inode;
+  // Those of MirrorStatus::lost_offsets that the round has copied in full, or that its version lacks. Feature
+  // version 4.
+  std::vector<InodeId> recovered_files;
 };
 
-using MirrorStep = std::variant<BeginMirrorRound, ApplyMirrorChanges, SaveMirrorCursor, FinishMirrorRound>;
+// Records that the source has lost data of a file, which then need not arrive. Each round that finishes leaves that
+// file unreadable and unfinished, until one has recovered it. kNoSpace for too many files. Feature version 4.
+struct MarkLostData {
+  using Format = FrozenValueFormat;
+  InodeId inode;
+  uint64_t offset = 0;  // Of the read that has failed.
+};
+
+using MirrorStep =
+    std::variant<BeginMirrorRound, ApplyMirrorChanges, SaveMirrorCursor, FinishMirrorRound, MarkLostData>;
 
 // kNotPermitted unless the volume is a mirror that has not been promoted. kConflict if another process has begun a
 // later epoch. The response to FinishMirrorRound names the snapshots that the mirror could not create.
@@ -200,6 +212,7 @@ struct MirrorStatus {
   Version round_staged_version;
   // The files created since the promotion have numbers from this one on. Unset if Rowan 0.2 has promoted the mirror.
   InodeId first_own_inode;
+  std::map<InodeId, uint64_t> lost_offsets;  // From MarkLostData.
 
   Duration GetLag(WallTime now) const { return std::max(now - source_time, Duration::zero()); }
 };

@@ -1,6 +1,7 @@
 // The part of a volume's header for reverts, mirrors and scheduled snapshots (feature version 2).
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -44,6 +45,7 @@ struct Mirror {
 
   static constexpr size_t kBaseFieldCount = 6;
   InodeId first_own_inode;
+  std::map<InodeId, uint64_t> lost_offsets;
 };
 
 // It holds a reference to each of its two snapshots.

@@ -73,7 +73,7 @@ class PageBuilder {
     if (old_file == nullptr || !S_ISREG(file.attributes.mode)) {
       return ranges;
     }
-    if (!IsLinked(old_file)) {
+    if (!IsLinked(old_file) || old_file->lacks_data) {
       return {{0, file.attributes.size}};
     }
     for (const Inode* inode : {old_file, &file}) {
@@ -86,7 +86,7 @@ class PageBuilder {
 
   void AddChunk(InodeId id, uint64_t index) {
     const Inode* file = map_.Find<Inode>(target_, id);
-    if (!IsLinked(file)) {
+    if (!IsLinked(file) || file->lacks_data) {
       return;
     }
     const ByteRange range = GetChunkRange(*file, index, index + 1);
@@ -140,6 +140,8 @@ class PageBuilder {
       copy.xattrs = xattrs->values;
       page_bytes_ += xattrs->EstimateHeapBytes();
     }
+    // The failure of this read tells the copier that the file lacks its data.
+    if (inode->lacks_data) return AddRange(page_.data_ranges, id, {0, 1});
     for (const ByteRange& range : ListUncertainRanges(*inode)) {
       AddWholeRange(id, range);
     }

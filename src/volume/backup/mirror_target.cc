@@ -14,6 +14,7 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxCursorBytes = 256;
+constexpr size_t kMaxLostFiles = 256;
 // A promotion leaves this many inode numbers to the files that the source has created without sending them, so that a
 // later resync repeats none there (I1). A larger gap would soon leave the range that 32-bit programs can use.
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 24;
@@ -71,6 +72,7 @@ void ApplyInode(const OperationContext& context, const MirroredInode& source) {
   inode->name = source.name;
   inode->symlink_target = source.symlink_target;
   inode->entry_count = source.entry_count;
+  inode->lacks_data = false;  // UpdateLostFiles sets it again.
   ReplaceMarks(volume, inode.value, source.mark);
   volume.SaveInode(inode);
   if (previous.has_xattrs || !source.xattrs.empty()) {
@@ -134,6 +136,46 @@ Status SaveCursor(MirrorRound& round, const std::string& cursor) {
   return {};
 }
 
+Status RecordLostData(const LiveVolume& volume, Mirror& mirror, const MarkLostData& step) {
+  // None of a block volume would be readable.
+  if (volume.header.is_block ||
+      (mirror.lost_offsets.size() >= kMaxLostFiles && !mirror.lost_offsets.contains(step.inode))) {
+    return MakeError(ErrorCode::kNoSpace, "a mirror can omit the data of {} files, and none of a block volume",
+                     kMaxLostFiles);
+  }
+  mirror.lost_offsets[step.inode] = step.offset;
+  return {};
+}
+
+// The visible version may have the only intact copy of a file that the source has lost since, so it becomes a snapshot.
+Status KeepVersionBeforeLoss(const OperationContext& context, const Mirror& mirror,
+                             const std::set<InodeId>& recovered_files) {
+  LiveVolume& volume = context.volume;
+  const auto is_new_loss = [&](const auto& lost) {
+    const Inode* visible = volume.map.Find<Inode>(volume.header.backup.visible_snapshot, lost.first);
+    return !recovered_files.contains(lost.first) && (visible == nullptr || !visible->lacks_data);
+  };
+  if (!mirror.source_version || std::ranges::none_of(mirror.lost_offsets, is_new_loss)) return {};
+  const std::string name = MakeFreeSnapshotName(volume, fmt::format("before-data-loss-v{}", mirror.source_version));
+  ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, name));
+  AddNamedSnapshot(context, {.name = name, .creation_time = context.time});
+  return {};
+}
+
+void UpdateLostFiles(const OperationContext& context, Mirror& mirror, const std::set<InodeId>& recovered_files) {
+  LiveVolume& volume = context.volume;
+  for (const auto& [id, offset] : mirror.lost_offsets) {
+    const Inode& current = volume.map.Load<Inode>(id).value;
+    const bool lacks_data = !recovered_files.contains(id) && S_ISREG(current.attributes.mode);
+    if (!IsLinked(&current) || current.lacks_data == lacks_data) continue;
+    Cached<Inode>& file = LoadOrCreateInode(context, id);
+    file->lacks_data = lacks_data;
+    if (lacks_data) ReplaceMarks(volume, file.value, UnfinishedFile{id, "", "mirror", UnfinishedCause::kWriteFailed});
+    volume.SaveInode(file);
+  }
+  std::erase_if(mirror.lost_offsets, [&](const auto& lost) { return recovered_files.contains(lost.first); });
+}
+
 Status MakeSupersededError(const Mirror& mirror, uint64_t epoch) {
   return MakeError(ErrorCode::kConflict, "another `rowan mirror` has taken over (epoch {}, not {})", mirror.epoch,
                    epoch);
@@ -175,6 +217,9 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
     return MakeError(ErrorCode::kConflict, "the round has data of version {}, so it cannot finish with version {}",
                      round.min_finish_version, round.source_version);
   }
+  const std::set<InodeId> recovered_files(step.recovered_files.begin(), step.recovered_files.end());
+  ROWAN_RETURN_IF_ERROR(KeepVersionBeforeLoss(context, mirror, recovered_files));
+  UpdateLostFiles(context, mirror, recovered_files);
   mirror.source_version = round.source_version;
   mirror.source_time = round.source_time;
   mirror.round.reset();
@@ -209,6 +254,8 @@ Result<std::vector<std::string>> ApplyMirrorStep(const OperationContext& context
     ROWAN_RETURN_IF_ERROR(ApplyChanges(context, *mirror->round, *changes));
   } else if (const auto* checkpoint = std::get_if<SaveMirrorCursor>(&step)) {
     ROWAN_RETURN_IF_ERROR(SaveCursor(*mirror->round, checkpoint->cursor));
+  } else if (const auto* loss = std::get_if<MarkLostData>(&step)) {
+    ROWAN_RETURN_IF_ERROR(RecordLostData(context.volume, *mirror, *loss));
   } else {
     return FinishRound(context, *mirror, *mirror->round, std::get<FinishMirrorRound>(step));
   }

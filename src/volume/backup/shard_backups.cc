@@ -13,10 +13,10 @@ namespace {
 
 MirrorStatus MakeMirrorStatus(const Mirror& mirror) {
   MirrorRound round = mirror.round.value_or(MirrorRound());
-  return {mirror.source_volume,    mirror.is_promoted,    mirror.source_version,
-          mirror.source_time,      mirror.epoch,          round.source_version,
-          std::move(round.cursor), round.copied_bytes,    round.min_finish_version,
-          round.staged_version,    mirror.first_own_inode};
+  return {mirror.source_volume,    mirror.is_promoted,     mirror.source_version,
+          mirror.source_time,      mirror.epoch,           round.source_version,
+          std::move(round.cursor), round.copied_bytes,     round.min_finish_version,
+          round.staged_version,    mirror.first_own_inode, mirror.lost_offsets};
 }
 
 }  // namespace

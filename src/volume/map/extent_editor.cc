@@ -42,6 +42,7 @@ void ExtentEditor::PunchHole(const ByteRange& range) {
 void ExtentEditor::Resize(uint64_t size) {
   if (size < file_.attributes.size) UnmapRange(size, CountChunks(file_.attributes.size) * kChunkBytes);
   file_.attributes.size = size;
+  if (size == 0) file_.lacks_data = false;
 }
 
 void ExtentEditor::AdvanceRemoval() {

@@ -103,7 +103,9 @@ struct LiveVolume {
   }
   // Also updates its allocated bytes and the volume's usage. Releases the allowance of a lease that has ended.
   void SaveInode(Cached<Inode>& inode, std::optional<std::string> old_value = std::nullopt) {
-    const uint64_t allocated_bytes = std::min(inode->mapped_bytes - inode->removed_bytes, inode->attributes.size);
+    // Programs such as tar take a file without allocated bytes for zeros, and would not notice that it lacks its data.
+    const uint64_t allocated_bytes = std::min(
+        inode->lacks_data ? kMaxFileBytes : inode->mapped_bytes - inode->removed_bytes, inode->attributes.size);
     AddUsedBytes(inode.value, allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes));
     SetUnchargedBytes(inode.value, IsLinked(&inode.value) ? 0 : std::min(inode->uncharged_bytes, allocated_bytes));
     if (inode->has_allowance) ReleaseEndedAllowance(inode.value);

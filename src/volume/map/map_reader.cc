@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/schema/lost_data.h"
+
 namespace rowan::volume {
 namespace {
 
@@ -70,6 +72,11 @@ Status ValidateRegularFile(const Inode& inode) {
   if (S_ISREG(inode.attributes.mode)) return {};
   return MakeError(inode.IsDirectory() ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
                    "inode {} is not a regular file", inode.id());
+}
+
+Status ValidateReadableFile(const Inode& inode) {
+  if (!inode.lacks_data) return ValidateRegularFile(inode);
+  return MakeError(ErrorCode::kIoError, "cannot read inode {}: {}", inode.id(), kLostAtSourceMessage);
 }
 
 Status ValidateDirectory(const Inode& inode) {
@@ -214,7 +221,7 @@ Result<Answer> MapReader::AnswerTyped(const GetExtentsQuery& query) {
     return MakeError(ErrorCode::kInvalidArgument, "range length {} exceeds {}", query.range.length, 2 * kMaxIoBytes);
   }
   ROWAN_ASSIGN_OR_RETURN(const Inode* file, FindInode(query.inode));
-  ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
+  ROWAN_RETURN_IF_ERROR(ValidateReadableFile(*file));
   const ByteRange range{std::min(query.range.offset, kMaxFileBytes), query.range.length};
   ExtentMap answer{file->attributes.size, IsRangeUnchanged(*file, range, query.cached_version)};
   answer.write_lease_holder = file->attributes.write_lease_holder;
@@ -230,7 +237,7 @@ Result<Answer> MapReader::AnswerTyped(const GetExtentsQuery& query) {
 
 Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
   ROWAN_ASSIGN_OR_RETURN(const Inode* file, FindInode(query.inode));
-  ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
+  ROWAN_RETURN_IF_ERROR(ValidateReadableFile(*file));
   const ByteRange range = ClipToFile(query.range, *file);
   DataRanges answer{.file_size = file->attributes.size, .end_offset = range.offset + range.length};
   answer.write_lease_holder = file->attributes.write_lease_holder;

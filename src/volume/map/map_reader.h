@@ -9,6 +9,8 @@ namespace rowan::volume {
 Status ValidateName(std::string_view name);
 Status ValidateRange(const ByteRange& range);
 Status ValidateRegularFile(const Inode& inode);
+// As ValidateRegularFile, for an operation that reads the content.
+Status ValidateReadableFile(const Inode& inode);
 Status ValidateDirectory(const Inode& inode);
 Status MakeStaleInodeError(InodeId inode);
 Status MakeStaleSnapshotError(const View& view);

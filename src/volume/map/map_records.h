@@ -102,6 +102,8 @@ struct Inode {
   uint64_t removed_bytes = 0;              // The part of `mapped_bytes` that is known to be under `removals`.
   bool has_allowance = false;              // Whether the file has a row in kAllowances.
   std::vector<BrokenLease> broken_leases;  // At most one for each of `writers`.
+  // A mirror could not copy the file, so its content cannot be read until it is truncated to zero. Feature version 4.
+  bool lacks_data = false;
 };
 
 inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }

@@ -119,6 +119,7 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
 OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation) {
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * source, LoadFile(context.volume, operation.source_inode));
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * target, LoadFile(context.volume, operation.target_inode));
+  ROWAN_RETURN_IF_ERROR(ValidateReadableFile(source->value));
   const uint64_t source_size = source->value.attributes.size;
   const uint64_t source_offset = std::min(operation.source_range.offset, source_size);
   ByteRange range{operation.target_offset, std::min(operation.source_range.length, source_size - source_offset)};

@@ -26,13 +26,14 @@ class ResyncTest : public testing::Test {
   }
   // Unlinks `file_`, writes to it, and has the new source restore it.
   void RestoreFileThatWasWrittenAfterItsUnlink() {
+    const MirroredInode root{.attributes = shard_.GetAttributes(kRootInode), .parent = kRootInode, .entry_count = 1};
     const Attributes attributes = shard_.GetAttributes(file_);
     ASSERT_TRUE(shard_.Mutate(RemoveEntry{kRootInode, "scene"}).ok());
     shard_.Write(file_, 0, 10);
     shard_.Create("other");
     ASSERT_TRUE(shard_.Mutate(RemoveEntry{kRootInode, "other"}).ok());
     Resync();
-    RunRound({.inodes = {{attributes, kRootInode, "scene"}}, .entries = {{kRootInode, "scene", file_}}});
+    RunRound({.inodes = {root, {attributes, kRootInode, "scene"}}, .entries = {{kRootInode, "scene", file_}}});
   }
 
   static constexpr Version kSourceVersion{100};
@@ -81,6 +82,31 @@ TEST_F(ResyncTest, FileThatFeatureVersion3HasRestoredIsNotFreed) {
   shard_.FreeInodes();
   shard_.ReclaimAll();
   EXPECT_TRUE(shard_.RunQuery(LookupQuery{kRootInode, "scene"}).ok());
+}
+
+TEST_F(ResyncTest, FileWithLostDataIsUnreadableUntilItIsTruncatedToZero) {
+  shard_.Write(file_, 0, 10);
+  const InodeId other = shard_.Create("other");
+  Resync();
+  const std::vector<MirrorStep> steps{BeginMirrorRound{kSourceVersion + 1}, MarkLostData{file_}, FinishMirrorRound()};
+  for (const MirrorStep& step : steps) ASSERT_TRUE(shard_.Apply(UpdateMirrorCommand{kGroup, kVolume, 1, step}).ok());
+  ASSERT_TRUE(shard_.Apply(PromoteMirrorCommand{kGroup, kVolume}).ok());
+  EXPECT_EQ(shard_.RunQuery(GetExtentsQuery{file_, {0, 10}}).code(), ErrorCode::kIoError);
+  EXPECT_EQ(shard_.RunQuery(FindDataQuery{file_, {0, 10}}).code(), ErrorCode::kIoError);
+  EXPECT_EQ(shard_.Mutate(CopyRange{.source_inode = file_, .source_range = {0, 10}, .target_inode = other}).code(),
+            ErrorCode::kIoError);
+
+  // A mirror of this volume must fail to read the file, and must later get all of it.
+  const Version base = shard_.CreateSnapshot("lost");
+  EXPECT_EQ(shard_.state->backups()
+                .AnswerRequest(ReadMirrorPageRequest{kGroup, kVolume, Version(), base})
+                ->data_ranges.size(),
+            1U);
+  ASSERT_TRUE(shard_.Mutate(SetAttributes{.inode = file_, .size = 0}).ok());
+  shard_.Write(file_, 5, 5);
+  EXPECT_EQ(shard_.GetView().ListExtents(file_).size(), 1U);
+  const ReadMirrorPageRequest request{kGroup, kVolume, base, shard_.CreateSnapshot("rewritten")};
+  EXPECT_EQ(shard_.state->backups().AnswerRequest(request)->sparse_ranges.size(), 1U);
 }
 
 TEST(MirrorPageTest, FragmentedChunkIsOneRange) {

@@ -1,0 +1,67 @@
+"""Data that the source has lost keeps no other file from the mirror, and never reads as other bytes there."""
+
+import os
+import shutil
+
+import pytest
+
+from test_mirror import export_file, get_error, import_file, list_snapshots, run_mirror
+from test_transfer import MIB
+from test_transfer_fidelity import damage_file
+
+MARKER = b"content that the test damages"
+
+
+@pytest.fixture
+def clusters(create_cluster):
+    primary, standby = (create_cluster("--stores", 3, "--gateways", 1, "--sites", 0) for _ in range(2))
+    primary.run("volume", "create", "assets")
+    return primary, standby
+
+
+def test_mirror_omits_a_lost_file_until_its_data_returns(clusters):
+    primary, standby = clusters
+    import_file(primary, "assets:scene", b"old")
+    run_mirror(primary, standby)
+    content = os.urandom(2 * MIB) + MARKER + os.urandom(MIB)
+    import_file(primary, "assets:scene", content)
+    primary.run("fsck")
+    primary.stop()
+    data_directories = {name: primary.get_node_directory(name) / "data" for name in primary.list_nodes("store")}
+    for name, directory in data_directories.items():
+        shutil.copytree(directory, primary.root / name)
+    primary.start()
+    damage_file(primary, MARKER)
+    primary.run("import", primary.config, "assets:intact")
+
+    assert "`rowan fsck assets`" in get_error(primary, "mirror", "assets", "--to", standby.config)
+    assert export_file(standby, "assets:intact") == primary.config.read_bytes()
+    assert "had lost its data" in get_error(standby, "export", "assets:scene", standby.root / "scene")
+    assert [file["path"] for file in standby.run_json("volume", "unfinished", "assets")] == ["/scene"]
+    [(snapshot, _)] = list_snapshots(standby)
+    assert export_file(standby, f"assets@{snapshot}:scene") == b"old"
+
+    primary.stop()
+    for name, directory in data_directories.items():
+        shutil.rmtree(directory)
+        shutil.copytree(primary.root / name, directory)
+    primary.start()
+    run_mirror(primary, standby)
+    assert export_file(standby, "assets:scene") == content
+    standby.run("fsck")
+
+
+@pytest.mark.long_running
+def test_block_mirror_keeps_its_version_until_lost_data_is_overwritten(clusters):
+    primary, standby = clusters
+    primary.run("volume", "create", "disk", "--block", "1M")
+    import_file(primary, "disk", b"old")
+    run_mirror(primary, standby, "disk")
+    import_file(primary, "disk", MARKER)
+    primary.run("snapshot", "create", "disk", "damaged")
+    damage_file(primary, MARKER)
+    assert "`rowan fsck disk`" in get_error(primary, "mirror", "disk", "--to", standby.config)
+    assert export_file(standby, "disk").rstrip(b"\0") == b"old"
+    import_file(primary, "disk", b"n" * 100)
+    assert run_mirror(primary, standby, "disk")["skipped_snapshots"] == ["damaged"]
+    assert export_file(standby, "disk").rstrip(b"\0") == b"n" * 100
