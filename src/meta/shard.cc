@@ -3,9 +3,13 @@
 #include "cluster/clock_poll.h"
 #include "meta/released_layout.h"
 #include "raft/entry_encoding.h"
+#include "volume/map/keys.h"
 
 namespace rowan {
 namespace {
+
+constexpr Duration kMaxCheckWait = 1s;
+constexpr Duration kCheckPollInterval = 5ms;
 
 class ShardStateMachine final : public StateMachine {
  public:
@@ -14,7 +18,12 @@ class ShardStateMachine final : public StateMachine {
 
   std::any Apply(LogIndex index, const Buffer& encoded_command) override {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
-    if (command.ok()) return state_->Apply(*command);
+    if (command.ok()) {
+      std::any result = state_->Apply(*command);
+      const auto* comparison = std::get_if<CompareReplicasCommand>(&command->operation);
+      if (comparison != nullptr && !comparison->are_equal) map_checks_.StartShardCheck(comparison->comparison_id);
+      return result;
+    }
     // Skipping an entry that other members apply would make this one diverge.
     store_.SetError(MakeError(ErrorCode::kNotSupported, "log entry {} is of an unknown format", index));
     return {};
@@ -32,10 +41,17 @@ class ShardStateMachine final : public StateMachine {
   void FlushCaches() override { state_->FlushCaches(); }
   bool FlushCachesPartly() override { return state_->FlushCachesPartly(); }
   ShardState& state() { return *state_; }
+  MapChecks& map_checks() { return map_checks_; }
+  bool AreReplicasCompared() {
+    are_replicas_compared_ = are_replicas_compared_ || store_.Get(volume::Key(volume::Table::kReplicasCompared));
+    return are_replicas_compared_;
+  }
 
  private:
   WriteBehindStore& store_;
   std::unique_ptr<ShardState> state_;
+  MapChecks map_checks_{store_, *state_};
+  bool are_replicas_compared_ = false;
 };
 
 }  // namespace
@@ -48,6 +64,35 @@ Task<Result<RaftGroup*>> Shard::OpenGroup(RaftHost& host, GroupConfig config, Sh
 }
 
 ShardState& Shard::state() { return static_cast<ShardStateMachine&>(group_.state_machine()).state(); }
+
+MapChecks& Shard::map_checks() { return static_cast<ShardStateMachine&>(group_.state_machine()).map_checks(); }
+
+bool Shard::AreReplicasCompared() {
+  return static_cast<ShardStateMachine&>(group_.state_machine()).AreReplicasCompared();
+}
+
+Task<Status> Shard::ConfirmRecordsAreWhole() {
+  Runtime& runtime = context_.runtime;
+  for (const TimePoint deadline = runtime.Now() + kMaxCheckWait;; co_await runtime.Sleep(kCheckPollInterval)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+    const std::optional<uint64_t> defect_count = map_checks().defect_count();
+    if (defect_count == 0 || AreReplicasCompared()) co_return {};
+    if (defect_count || runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "this replica of shard {} {}", group_.id(),
+                          defect_count ? "lacks records; see `rowan status`" : "is being checked");
+    }
+    if (!map_checks().has_shard_check()) map_checks().StartShardCheck(runtime.GetRandom() | 1);
+  }
+}
+
+Task<Result<std::optional<MapSummary>>> Shard::PollMapCheck(uint64_t check_id) {
+  Runtime& runtime = context_.runtime;
+  for (const TimePoint deadline = runtime.Now() + kMaxCheckWait;; co_await runtime.Sleep(kCheckPollInterval)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+    ROWAN_CO_ASSIGN_OR_RETURN(std::optional<MapSummary> summary, map_checks().GetSummary(check_id));
+    if (summary || runtime.Now() >= deadline) co_return summary;
+  }
+}
 
 Status Shard::CheckStorage() const {
   const Status status = group_.GetStorageStatus();

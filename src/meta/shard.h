@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "meta/map_checks.h"
 #include "raft/raft_host.h"
 #include "volume/shard/shard_state.h"
 
@@ -16,6 +17,7 @@ class Shard {
   RaftGroup& group() { return group_; }
   // Do not keep the reference across a co_await.
   ShardState& state();
+  MapChecks& map_checks();
 
   // `time` replaces this node's wall time in the log entry.
   template <typename Command>
@@ -67,6 +69,13 @@ class Shard {
 
   // kUnavailable if anything read from state() may be wrong.
   Status CheckStorage() const;
+  // Whether a comparison has found all replicas equal, since the last release that could damage one.
+  bool AreReplicasCompared();
+  // Succeeds if the replicas are compared, or if this one has no defect. Nothing may be deleted or copied on the word
+  // of another, because a better replica may replace it. kUnavailable after a bounded wait for the check.
+  Task<Status> ConfirmRecordsAreWhole();
+  // As MapChecks::GetSummary, after a bounded wait for the end of the check.
+  Task<Result<std::optional<MapSummary>>> PollMapCheck(uint64_t check_id);
   CommitPoint GetCommitPoint() const { return group_.GetCommitPoint(); }
   // Notified after each of this node's proposals has an outcome.
   WaitQueue& proposal_completed() { return proposal_completed_; }

@@ -20,6 +20,8 @@ struct ShardOptions {
   // An object is recoded once its volume has not changed for the first time, or once it is older than the second.
   Duration recoding_quiet_period = 20s;
   Duration recoding_age = 30min;
+  // Between two comparisons of the replicas, in one term.
+  Duration comparison_interval = 24h;
   // Validations and commits per second, above which a leader has the gateways send fewer and larger batches.
   uint32_t max_batch_rate = 20'000;
   LeaseOptions leases;

@@ -247,6 +247,15 @@ struct AdvanceMigration {
   MigrationStep step = MigrationStep::kFreeze;
 };
 
+// Each member summarizes its records at this entry (meta/replica_comparer.h). With `are_equal`, the entry records the
+// result instead. Requires feature version 4.
+struct CompareReplicasCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  uint64_t comparison_id = 0;
+  bool are_equal = false;
+};
+
 using ShardOperation =
     std::variant<CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
                  ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
@@ -255,7 +264,7 @@ using ShardOperation =
                  PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
                  SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
                  AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
-                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords>;
+                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

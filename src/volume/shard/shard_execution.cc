@@ -55,6 +55,7 @@ class CommandExecutor {
   Empty Execute(const ReclaimRecords&);
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
+  Empty Execute(const CompareReplicasCommand& command);
   Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
   Result<ArrivalState> Execute(const ReceiveVolumeCommand& command) { return ShardMigrations(shard_).Execute(command); }
   template <BackupCommand T>
@@ -312,6 +313,11 @@ Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
     shard_.cache.Trim();
   }
   return forwarded_bytes;
+}
+
+Empty CommandExecutor::Execute(const CompareReplicasCommand& command) {
+  if (command.are_equal) shard_.store.Put(Key(Table::kReplicasCompared), {});
+  return {};
 }
 
 Empty CommandExecutor::Execute(const ForgetObjects& command) {
