@@ -17,6 +17,9 @@ revocation is acknowledged once a watch is held. A watched file gets no write le
 Costs: a write waits for the slowest host that has the file open for reading, and makes each of them validate once. An open for
 reading and writing costs a validation. Without watches, polling now also drops pages after the host's own writes.
 
+The first version always waited. Beside `sendfile` loops, each growth searches `/proc` (`page-cache.md`), and 2,000 rewrites
+no longer finished in 300 s on a busy machine. So slow updates have a budget per inode, beyond which that host lags.
+
 Still open: a load from a present page sends no request and pages have no expiry, so a stopped or cut-off mount stays stale. The
 expected failure is in `test_mount_kernel_limits.py`.
 

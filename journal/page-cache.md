@@ -93,9 +93,6 @@ What remains, by the source, and was not observed:
   The former now does so only while no page of the file is cached.
 - Threads that `/proc` does not show still get 250 ms.
 
-The kernel must apply the reply to `SEEK_END`, and every notification that drops a page would make it ignore that reply. So a
-seek that is the first to see a smaller size zeroes the page, as a local truncation to that size does.
-
 ## Preempted splices
 
 A splice finds its page and then reads the size. If it is preempted in between while the mount drops that page and raises
@@ -118,15 +115,12 @@ A splice that races with a truncation to the middle of a page can see the zeroed
 An open kept nothing, so it emptied other processes' mappings. It now keeps the pages unless `content_version` has changed.
 `mmap` itself still drops them for a handle that bypasses the cache, inside the kernel.
 
-Mapped files are polled every 500 ms, which is free under a lease. Files that this host is writing are not: its own
-write-backs change the version too, and would empty a database's mapping twice a second. A writable handle alone was first taken for writing,
-which left `sendfile` through an `O_RDWR` descriptor stale without a bound. The size of a copy's source is polled too, because the
-kernel ends a copy there without a request.
+Open files were first polled every 500 ms, and are now watched: see `bug-KB12-stale-mappings.md`.
 
 ## `RWF_APPEND`
 
 The request does not carry the flag, so two hosts that took turns kept `135` of `012345`. Reading `/proc/TID/syscall` for
-every write would cost a thread hop. Instead, a write at the kernel's size is conditional on replacing no data, and only a
+every write would cost a thread hop. Instead, a write at the kernel's size is conditional (`bug-mount-10-append-flag-at-stale-size.md`), and only a
 conflict looks at the call.
 
 AIO and io_uring hide the flag, and still lost those appends. Such a write now fails with EINTR if the conflict has revealed a larger size,
@@ -138,9 +132,7 @@ mount keeps the sizes that it has replaced since the last write. Keeping only th
 
 Records still vanished, 63 of 400, and the refusal itself was the cause. After any failed asynchronous write beyond its size, the kernel truncates the file to
 that size (`fuse_do_truncate` in `fuse_direct_IO`). So a write that a quota refused had always removed other hosts' appends. That SETATTR equals the one of
-`ftruncate`. The first after a failed write is now refused if it has the kernel's size, unless `/proc` shows an `ftruncate`. So is one that would shorten a file
-which has grown, because EFAULT sends no WRITE. In that case an append between the check and the commit is still lost; closing that window needs a
-truncation that is conditional on the size.
+`ftruncate`. `bug-KB1-truncation-after-failed-write.md` has the remedy.
 
 ## A growth that never finished
 
@@ -149,8 +141,7 @@ after a fault has read a padded page. Another host had meanwhile truncated the f
 and one came during each search of `/proc`. The simulator reproduces it. Now only a page that ends below the new size causes a
 repetition, and the growth then continues to the file's current size.
 
-That is not possible where the kernel takes the size unconditionally: after this host's write or CREATE. These still wait
-for a pause in the faults, or for the file to grow again.
+That is not possible where the kernel takes the size unconditionally: after this host's write or CREATE. `bug-KB35-append-beside-faults.md` has those.
 
 ## Replies that the kernel never discards
 

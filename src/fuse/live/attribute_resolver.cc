@@ -110,11 +110,16 @@ Task<bool> AttributeResolver::IsDirectoryCheck(pid_t thread_id, InodeId inode) {
   co_return (co_await inspector_.FindRequestOrigin(thread_id)).is_permission_check;
 }
 
+bool AttributeResolver::HasLookedUpFile(pid_t thread_id, InodeId inode) {
+  const Thread* const thread = threads_.Find(thread_id);
+  if (thread == nullptr) return false;
+  const Result<Attributes>& found = thread->last_lookup.answer;
+  return found.ok() && found->inode == inode && S_ISREG(found->mode);
+}
+
 Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id, InodeId inode,
                                                                 bool is_directory_check) {
-  const Thread* const thread = threads_.Find(thread_id);
-  const Result<Attributes>* const found = thread != nullptr ? &thread->last_lookup.answer : nullptr;
-  const bool is_found_file = found != nullptr && found->ok() && (*found)->inode == inode && S_ISREG((*found)->mode);
+  const bool is_found_file = HasLookedUpFile(thread_id, inode);
   ForgetThread(thread_id);
   size_t* const check_count = is_directory_check ? check_counts_.Find(inode) : nullptr;
   if (check_count != nullptr && ++*check_count % kChecksPerLeaseRequest == 0 &&

@@ -26,6 +26,8 @@ class AttributeResolver {
   Task<Result<Attributes>> AnswerLookup(Caller& caller, LookupQuery lookup);
   // Returns true if the GETATTR is certain to be a permission check of a directory without leased attributes.
   Task<bool> IsDirectoryCheck(pid_t thread_id, InodeId inode);
+  // Whether the thread's last LOOKUP has found the regular file `inode`, and no GETATTR has followed.
+  bool HasLookedUpFile(pid_t thread_id, InodeId inode);
   // With `is_directory_check`, only the type, mode and owner are fresh.
   Task<Result<Attributes>> AnswerGetAttributes(pid_t thread_id, InodeId inode, bool is_directory_check);
   // It also checks the caller's permissions.

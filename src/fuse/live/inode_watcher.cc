@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kSweepInterval = 400ms;
 // Acknowledgements are ordered, so a slow refresh must not hold back the others for long.
 constexpr Duration kRefreshTimeout = 500ms;
+// One reader must not throttle a continuous writer, and with it the writer's batch of commits. So a wait beyond
+// kFreeRefreshDuration draws on its inode's budget, which regains a twentieth of the time that passes.
+constexpr Duration kFreeRefreshDuration = 10ms;
+constexpr Duration kDelayBudget = 4s;
+constexpr int kDelayRepaymentFactor = 20;
+constexpr size_t kMaxDelayedInodeCount = 4096;
 constexpr size_t kMaxRefreshCount = 256;
 constexpr Duration kMinRetryDelay = 1ms;
 // A grant is refused if it has crossed a revocation, and also until the first renewal of this host's leases.
@@ -47,6 +53,7 @@ InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_lea
       uses_leases_(uses_leases),
       update_kernel_(std::move(update_kernel)),
       session_(client.session()),
+      repayment_times_(kMaxDelayedInodeCount),
       refresh_slots_(kMaxRefreshCount) {}
 
 void InodeWatcher::Start() {
@@ -234,9 +241,19 @@ Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes) {
 Task<> InodeWatcher::WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_t>> requests) {
   const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
   for (const auto& [inode, request_count] : requests) {
-    while (inode->satisfied_request_count < request_count && !inode->handles.empty()) {
-      if (!co_await WaitUntil(runtime_, inode->changed, deadline)) co_return;
+    const TimePoint free_end_time = runtime_.Now() + kFreeRefreshDuration;
+    const TimePoint* const known_time = repayment_times_.Find(inode->inode);
+    const TimePoint repayment_time = known_time != nullptr ? std::max(*known_time, free_end_time) : free_end_time;
+    const Duration budget =
+        std::max(kDelayBudget - (repayment_time - free_end_time) / kDelayRepaymentFactor, Duration());
+    if (budget < kFreeRefreshDuration) continue;
+    while (inode->satisfied_request_count < request_count && !inode->handles.empty() &&
+           co_await WaitUntil(runtime_, inode->changed, std::min(deadline, free_end_time + budget))) {
     }
+    if (const Duration delay = runtime_.Now() - free_end_time; delay > Duration::zero()) {
+      repayment_times_.Insert(inode->inode, repayment_time + kDelayRepaymentFactor * std::min(delay, budget));
+    }
+    if (runtime_.Now() >= deadline) co_return;
   }
 }
 

@@ -12,6 +12,7 @@
 #include <map>
 #include <set>
 
+#include "base/lru_cache.h"
 #include "client/volume_client.h"
 
 namespace rowan {
@@ -100,6 +101,7 @@ class InodeWatcher final : public ExternalCache {
   std::set<InodeId> uncovered_inodes_;
   std::vector<SharedInode> returned_inodes_;
   InodeId last_checked_inode_;
+  LruCache<InodeId, TimePoint> repayment_times_;  // When the inode has its whole budget for slow refreshes again.
   Semaphore refresh_slots_;
   TaskGroup refreshes_;
   TaskGroup sweep_;

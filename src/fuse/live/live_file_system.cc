@@ -205,6 +205,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     co_await page_cache_.PrepareRefreshReply(attributes);
     co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
   }
+  const bool is_by_path = resolver_.HasLookedUpFile(thread_id, InodeId(node));
   const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread_id, InodeId(node));
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
                             co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check));
@@ -228,7 +229,11 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
   // Programs take a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
-  attributes.allocated_bytes = std::max(attributes.allocated_bytes, page_cache_.GetPreallocatedBytes(attributes.inode));
+  // A path shows the same blocks on every host.
+  if (!is_by_path) {
+    attributes.allocated_bytes =
+        std::max(attributes.allocated_bytes, page_cache_.GetPreallocatedBytes(attributes.inode));
+  }
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 

@@ -1,0 +1,15 @@
+# A new owner got EPERM, and access used an old mode
+
+Known before this round; an independent model-run test reproduced it.
+
+The kernel checks the owner before it sends any request, and the mount polled after a revocation. Every open file and directory
+now has a lease or a watch on its permissions (bug-KB12), so a `chown` returns once the kernel has the owner. The mount model
+accepts a late owner only while a host is stopped, restarted or on a slow link, and after a `chown` of 0.4 s or more. Cost: a
+validation for an open whose permissions are not leased.
+
+Still open: a lazily unmounted mount without CAP_SYS_PTRACE cannot reach an inode that only other users have open. It depends on
+the reply to the check, which a concurrent write makes the kernel ignore. Holding back this host's writes from the LOOKUP until
+the next GETATTR has been applied might fix that, and has not been tried.
+
+Tests: `test_new_owner_can_change_the_mode_through_an_earlier_descriptor` in `test_mount_kernel_state.py`, and an expected
+failure in `test_mount_kernel_limits.py`.

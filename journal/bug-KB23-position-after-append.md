@@ -1,0 +1,12 @@
+# The position after O_APPEND was wrong
+
+Known before this round; an independent model-run test reproduced it.
+
+The kernel adds the written length to its own size, and `fuse_write_out` has no offset. A file that is open for reading is now
+watched (bug-KB12), so its position is right unless two hosts append at the same time, which no reply can correct.
+
+Still open for a file that is open only for writing. Watching its content would make every append to a shared log wait for all
+other appenders' hosts.
+
+Tests: `test_position_after_an_append_follows_another_host` in `test_mount_kernel_state.py`, and an expected failure in
+`test_mount_kernel_limits.py`.

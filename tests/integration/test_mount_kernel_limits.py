@@ -1,0 +1,123 @@
+"""Wrong results that remain because the kernel sends the mount no request, or omits a fact from it."""
+
+import ctypes
+import mmap
+import multiprocessing
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from mount_support import MIB, requires_root, run, run_concurrently
+from test_mount_page_cache import append_bytes
+from test_mount_split_calls import IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform
+
+
+@pytest.mark.xfail(reason="KB12: a mapping stays stale while its mount is stopped", raises=AssertionError)
+def test_mapping_of_a_stopped_mount_is_not_stale(shots_cluster):
+    local, remote = shots_cluster.mount("shots"), shots_cluster.mount("shots")
+    (remote.path / "file").write_bytes(b"old")
+    with open(local.path / "file", "rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+        mapping[0]
+        address = ctypes.byref(ctypes.c_char.from_buffer(mapping))
+        state = ctypes.c_ubyte()
+        os.kill(local.get_pid(), signal.SIGSTOP)
+        try:
+            with open(remote.path / "file", "r+b") as other_file:
+                other_file.write(b"new")
+            # A load from a page that is not cached would wait for the mount.
+            ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(state))
+            content = mapping[:] if state.value & 1 else b"new"
+        finally:
+            os.kill(local.get_pid(), signal.SIGCONT)
+            del address
+    assert content == b"new"
+
+
+@pytest.mark.xfail(reason="KB23: the position of a write-only appender misses other hosts' appends",
+                   raises=AssertionError)
+def test_position_of_a_write_only_appender_follows_another_host(mounts):
+    with open(mounts[0] / "log", "ab", 0) as file:
+        append_bytes(mounts[1] / "log", b"remote")
+        file.write(b"mine")
+        assert file.tell() == 10
+
+
+@pytest.mark.xfail(reason="KB4: before FUSE 7.47, syncfs succeeds without saving buffered writes",
+                   raises=AssertionError, strict=False)
+def test_syncfs_saves_buffered_writes(shots_cluster):
+    """Only a kernel that forwards syncfs passes, or a run in which the gateway's pause has ended the buffering."""
+    writer = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0", "--no-failover", "--io-timeout", 2)
+    descriptor = os.open(writer.path / "frame", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"saved")
+    os.fsync(descriptor)
+    shots_cluster.pause_node("gateway-0")
+    try:
+        os.write(descriptor, b"buffered")
+        has_succeeded = ctypes.CDLL(None).syncfs(descriptor) == 0
+    except OSError:
+        has_succeeded = False
+    finally:
+        shots_cluster.resume_node("gateway-0")
+    ctypes.CDLL(None).close(descriptor)
+    assert not has_succeeded
+
+
+@requires_root
+@pytest.mark.xfail(reason="KB17: before Linux 6.13, a large asynchronous write is several commits",
+                   raises=AssertionError, strict=False)
+def test_hidden_write_is_atomic_with_small_requests(shots_cluster):
+    reader_path = shots_cluster.mount("shots").path / "file"
+    reader_path.write_bytes(bytes(MIB))
+    script = build_page_limit_script(shots_cluster, 32, "echo ready; read line")
+    with subprocess.Popen(["unshare", "--mount", "--propagation=private", "sh", "-ec", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as namespace:
+        namespace.stdout.readline()
+        shots_cluster.command_prefix = ["nsenter", "--mount", f"--target={namespace.pid}"]
+        writer_path = Path(f"/proc/{namespace.pid}/root{shots_cluster.mount('shots').path}/file")
+        write_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV)
+        with open(writer_path, "r+b", 0) as writer, open(reader_path, "rb", 0) as reader:
+            _, uniformities = run_concurrently(
+                lambda: [write_buffers(writer.fileno(), [bytearray([value]) * MIB]) for value in range(10)],
+                lambda: [is_uniform(os.pread(reader.fileno(), MIB, 0)) for _ in range(100)])
+    assert all(uniformities)
+
+
+@requires_root
+@pytest.mark.xfail(reason="KB22: access uses an old mode if the mount cannot reach a file that is being written",
+                   raises=AssertionError, strict=False)
+def test_access_uses_the_current_mode_on_a_detached_mount(shots_cluster):
+    remote_path = shots_cluster.mount("shots").path / "log"
+    remote_path.touch()
+    os.chown(remote_path, 1234, 1234)
+    shots_cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+    local = shots_cluster.mount("shots")
+    root = os.open(local.path, os.O_PATH)
+    has_started = multiprocessing.Event()
+
+    def append_continuously():
+        os.setuid(1234)
+        descriptor = os.open("log", os.O_WRONLY | os.O_APPEND, dir_fd=root)
+        while os.write(descriptor, b"x"):
+            has_started.set()
+
+    writer = multiprocessing.Process(target=append_continuously)
+    writer.start()
+    wrong_count = 0
+    try:
+        has_started.wait()
+        run("umount", "--lazy", local.path)
+        for index in range(40):
+            remote_path.chmod(0o644 if index % 2 else 0o600)
+            os.setresuid(4321, 4321, 0)
+            try:
+                wrong_count += os.access("log", os.R_OK, dir_fd=root) != index % 2
+            finally:
+                os.setresuid(0, 0, 0)
+    finally:
+        writer.kill()
+        writer.join()
+        os.close(root)
+    assert wrong_count == 0
