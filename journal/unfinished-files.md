@@ -24,11 +24,11 @@ A named snapshot also carried such files into a release without a word.
 | The same, only if `/proc/TID/statm` shows no address space | Chosen. `do_exit` drops the address space before the files, and `statm` takes no lock. |
 
 Only processes that have changed the file count. Otherwise every killed worker of a pool would spoil each file that its
-parent had open when it forked. The price: if a parent opens the output and its child is killed before the first write,
-the empty file counts as finished.
+parent had open when it forked. A killed process that has only inherited the file counts while that stays empty.
 
 A process that has mapped the file and closed its descriptor sends no FLUSH. It does wait, with its exit code set, while
-the kernel writes its dirty pages, so the mount then checks the threads that faulted pages in.
+the kernel writes its dirty pages, so the mount then checks the processes that faulted pages in. Without dirty pages it
+waits for nothing, and a pidfd has its status.
 
 ## Forced unmounts
 

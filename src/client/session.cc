@@ -155,7 +155,8 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   reader_.PrepareMutation(request);
   // Only the gateway that granted the leases can take them back.
   const size_t spread_bytes = request.lease_return.keys.empty() ? options.spread_bytes : 0;
-  result = co_await MutateWithRetries(request, spread_bytes, /*is_outcome_unknown=*/resumed.has_value());
+  result = co_await MutateWithRetries(request, spread_bytes, options.hold_timeout,
+                                      /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   // The condition that has failed may be one that only the predecessor had set.
   if (resumed && result.code() == ErrorCode::kConflict) {
@@ -218,11 +219,12 @@ Task<Status> Session::WaitForRecalls(const Operation& operation) {
 }
 
 Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t spread_bytes,
-                                                        bool is_outcome_unknown) {
+                                                        std::optional<Duration> hold_timeout, bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
   std::set<Generation> refused_generations;
   Duration move_time{};  // Since the first attempt. The attempts on another shard begin then.
   Status fence_error;
+  std::optional<TimePoint> hold_deadline;
   TransferWindow::Transfer transfer(pool_.upload_window(), request.data.size());
   if (!transfer.TryStart()) co_await transfer.WaitAndStart();
   if (spread_bytes > 0 && pool_.upload_window().IsLinkSlow()) spread_bytes = 0;
@@ -270,6 +272,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (error.code == ErrorCode::kRecallNeeded) {
       const Status status = co_await WaitForRecalls(request.mutation.operation);
       if (!status.ok() && !is_outcome_unknown) co_return status;
+    }
+    if (error.code == ErrorCode::kVolumeHeld && hold_timeout && !is_outcome_unknown) {
+      if (!hold_deadline) hold_deadline = pool_.runtime().Now() + *hold_timeout;
+      if (pool_.runtime().Now() >= *hold_deadline) co_return error;
     }
     if (co_await attempts.PrepareRetry(error)) continue;
 

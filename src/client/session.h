@@ -15,7 +15,8 @@ namespace rowan {
 struct MutationOptions {
   Privilege privilege = Privilege::kUnrestricted;
   bool requests_write_lease = false;
-  size_t spread_bytes = 0;  // As in ServerPool::Attempts.
+  size_t spread_bytes = 0;               // As in ServerPool::Attempts.
+  std::optional<Duration> hold_timeout;  // As in VolumeClient::RunWithHoldTimeout.
 };
 
 class Session {
@@ -59,7 +60,8 @@ class Session {
   // kUnavailable after io_timeout.
   Task<Status> WaitForResultWindow(uint64_t sequence);
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
-  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, size_t spread_bytes, bool is_outcome_unknown);
+  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, size_t spread_bytes,
+                                                 std::optional<Duration> hold_timeout, bool is_outcome_unknown);
   // Waits for the recalls that `operation` needs. kWouldBlock if it is a lock that cannot be granted.
   Task<Status> WaitForRecalls(const Operation& operation);
   Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);

@@ -1,5 +1,7 @@
 #include "client/session_keeper.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 
 namespace rowan {
@@ -108,6 +110,10 @@ Task<> SessionKeeper::RunFloorSaver() {
 
 Task<Result<MutationResult>> SessionKeeper::Commit(Operation operation, BufferList data, MutationOptions options) {
   if (session_ == nullptr) co_return MakeError(ErrorCode::kReadOnly);
+  if (const auto found = hold_timeouts_.find(current_task_context);
+      found != hold_timeouts_.end() && GetProperties(operation).effect != FileEffect::kNone) {
+    options.hold_timeout = found->second;
+  }
   while (true) {
     if (!inodes_with_lost_locks_.empty() && GetProperties(operation).effect != FileEffect::kNone) {
       co_return MakeError(ErrorCode::kIoError,
@@ -135,6 +141,13 @@ void SessionKeeper::RecordLocks(InodeId inode, SessionId session, bool has_locks
   } else {
     locked_inodes_.erase(inode);
   }
+}
+
+Task<Status> SessionKeeper::RunWithHoldTimeout(Duration timeout, Task<Status> task) {
+  const uint64_t context = current_task_context;
+  hold_timeouts_[context] = timeout;
+  const absl::Cleanup remove_timeout = [&] { hold_timeouts_.erase(context); };
+  co_return co_await task;
 }
 
 Task<> SessionKeeper::WaitForNextMutation(Duration timeout) {

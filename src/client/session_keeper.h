@@ -45,6 +45,7 @@ class SessionKeeper final : private ReadBarrier {
   RetainedMemory* retained_memory() const { return options_.retained_memory; }
   MutationJournal& mutation_journal() { return journal_; }
   Task<> WaitForNextMutation(Duration timeout);
+  Task<Status> RunWithHoldTimeout(Duration timeout, Task<Status> task);
   void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) { list_held_inodes_ = std::move(lister); }
   void ForgetLocks(InodeId inode);
   Task<Status> Close();
@@ -79,6 +80,7 @@ class SessionKeeper final : private ReadBarrier {
   Semaphore session_mutex_{1};
   Future<Status> resolution_;  // Of the task in `resolver_`.
   WaitQueue mutation_started_;
+  std::map<uint64_t, Duration> hold_timeouts_;  // By task context.
   std::map<InodeId, RetainedRecord> locked_inodes_;
   std::set<InodeId> inodes_with_lost_locks_;
   bool has_write_back_state_ = options_.uses_write_back;

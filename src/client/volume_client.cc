@@ -62,6 +62,9 @@ class SessionVolumeClient final : public VolumeClient {
     if (write_back_) co_await write_back_->StopBuffering();
   }
 
+  Task<Status> RunWithHoldTimeout(Duration timeout, Task<Status> task) override {
+    return keeper_.RunWithHoldTimeout(timeout, std::move(task));
+  }
   Task<> WaitForNextMutation(Duration timeout) override { return keeper_.WaitForNextMutation(timeout); }
   void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) override {
     keeper_.SetHeldInodeLister(std::move(lister));

@@ -74,6 +74,9 @@ class VolumeClient {
   // Commits all buffered changes, returns the write leases and acquires no more, as before a handover. Close does too.
   virtual Task<> StopBuffering() = 0;
 
+  // Runs `task`, which must have its own current_task_context. A change that it makes fails with kVolumeHeld, and has
+  // not applied, once a drain, hold or revert has deferred it for `timeout`.
+  virtual Task<Status> RunWithHoldTimeout(Duration timeout, Task<Status> task) = 0;
   // Completes when another mutation starts, so that the caller's can share its commit, or after `timeout`.
   virtual Task<> WaitForNextMutation(Duration timeout) = 0;
 

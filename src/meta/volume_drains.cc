@@ -55,7 +55,11 @@ Result<Duration> VolumeDrains::HandleRequest(const DrainVolumeRequest& request) 
   ROWAN_RETURN_IF_ERROR(shard_.state().queries().GetVolumeSummary(request.volume));
   ForgetEndedDrains();
   const TimePoint now = runtime_.Now();
-  drains_.try_emplace(request.volume, Drain{now}).first->second.end_times[request.attempt] = now + request.duration;
+  Drain& drain = drains_.try_emplace(request.volume, Drain{now}).first->second;
+  if (drain.end_times.insert_or_assign(request.attempt, now + request.duration).second) {
+    drain.attempt_time = now;
+    drain.removed_open_names.clear();
+  }
   return GetReplacementDelay(request.volume);
 }
 
@@ -114,7 +118,7 @@ void VolumeDrains::RecordRemoval(const Mutation& mutation) {
     const bool may_be_replaced =
         effect == DrainEffect::kRemovesOpenName
             ? drain.removed_open_names.size() < kMaxTimestampCount && drain.removed_open_names.insert(name).second
-            : effect == DrainEffect::kRemovesName && now < drain.start_time + kMaxRenameChainDuration;
+            : effect == DrainEffect::kRemovesName && now < drain.attempt_time + kMaxRenameChainDuration;
     if (!may_be_replaced) return;
     drain.removal_time = now;
   }

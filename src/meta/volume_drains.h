@@ -29,7 +29,8 @@ class VolumeDrains {
     TimePoint start_time;                     // Since when the volume has had no pause.
     std::map<LogIndex, TimePoint> end_times;  // By attempt.
     std::optional<TimePoint> removal_time;    // Of the last name that may be replaced during this drain.
-    std::set<uint64_t> removed_open_names;    // The cookies of each kRemovesOpenName.
+    TimePoint attempt_time{};                 // When the newest attempt began.
+    std::set<uint64_t> removed_open_names;    // The cookies of each kRemovesOpenName since then.
   };
 
   bool IsDraining(VolumeId volume) const;

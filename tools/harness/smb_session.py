@@ -13,6 +13,7 @@ DIALECT_2_1 = 0x210
 NTLM_FLAGS = 0x201  # Unicode and NTLM.
 PASSWORD_HASH = bytes.fromhex("8846f7eaee8fb117ad06bdd830b7586c")  # MD4 of the UTF-16 "password" of share_directory.
 GENERIC_WRITE, FILE_SHARE_ALL, FILE_OVERWRITE_IF = 0x40000000, 7, 5
+DELETE, FILE_OPEN, FILE_DELETE_ON_CLOSE = 0x10000, 1, 0x1000
 
 
 def make_ntlm_authentication(challenge: bytes) -> bytes:
@@ -73,10 +74,15 @@ class SmbSession:
 
     def create_file(self, path: str) -> bytes:
         """Creates or truncates `path`, and returns its file id."""
+        self.start_create(path)
+        return self.receive_reply()[64:80]
+
+    def start_create(self, path: str, access: int = GENERIC_WRITE, disposition: int = FILE_OVERWRITE_IF,
+                     options: int = 0) -> None:
         name = path.encode("utf-16-le")
-        fields = struct.pack("<H22xI4xII4xHH8x", 57, GENERIC_WRITE, FILE_SHARE_ALL, FILE_OVERWRITE_IF,
+        fields = struct.pack("<H22xI4xIIIHH8x", 57, access, FILE_SHARE_ALL, disposition, options,
                              HEADER.size + 56, len(name))
-        return self.send_request(CREATE, fields + name)[64:80]
+        self.start_request(CREATE, fields + name)
 
     def write_file(self, file_id: bytes, data: bytes) -> None:
         self.start_write(file_id, data)

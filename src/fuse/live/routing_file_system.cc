@@ -1,5 +1,6 @@
 #include "fuse/live/routing_file_system.h"
 
+#include <algorithm>
 #include <cerrno>
 
 namespace rowan {
@@ -20,6 +21,39 @@ void RoutingFileSystem::Forward(fuse_req_t request, fuse_ino_t node, Arguments..
   }
 }
 
+template <auto kHandler, typename... Arguments>
+void RoutingFileSystem::ForwardNameChange(fuse_req_t request, fuse_ino_t node, Arguments... arguments) {
+  RoutingFileSystem& self = FromRequest(request);
+  LiveFileSystem* const owner = self.SelectLiveOwner(request, node);
+  if (owner == nullptr) return;
+  Task<Status> handler = (owner->*kHandler)(request, node, CopyArgument(arguments)...);
+  self.connection_.StartHandler(request, RequestKind::kMutation,
+                                self.deferred_calls_.RunNameChange(request, owner->client_, std::move(handler)));
+}
+
+void RoutingFileSystem::ForwardCreation(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                                        fuse_file_info* file) {
+  RoutingFileSystem& self = FromRequest(request);
+  LiveFileSystem* const owner = self.SelectLiveOwner(request, directory);
+  if (owner == nullptr) return;
+  self.connection_.StartHandler(request, RequestKind::kMutation,
+                                self.deferred_calls_.RunCreation(request, owner->client_, name, file->flags,
+                                                                 owner->Create(request, directory, name, mode, *file)));
+}
+
+void RoutingFileSystem::ForwardWritableOpen(fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+  RoutingFileSystem& self = FromRequest(request);
+  LiveFileSystem* const owner = self.SelectLiveOwner(request, node);
+  if (owner == nullptr) return;
+  Task<Status> handler = owner->Open(request, node, *file);
+  const auto is_unfinished = [](const auto& entry) { return entry.second->is_unfinished(); };
+  if (self.deferred_calls_.IsSambaOpen(fuse_req_ctx(request)->pid, file->flags) &&
+      !owner->IsOpenForWriting(InodeId(node)) && std::ranges::any_of(owner->open_files_, is_unfinished)) {
+    handler = self.deferred_calls_.RunSambaOpen(request, owner->client_, node, std::move(handler));
+  }
+  self.connection_.StartHandler(request, RequestKind::kMutation, std::move(handler));
+}
+
 // READDIRPLUS is left out: with zero timeouts the kernel would look every name up again anyway. No owner may answer
 // ENOSYS, after which the kernel would never send that request again, not even to a successor.
 fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
@@ -30,8 +64,8 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .readlink = Forward<&FileSystem::ReadSymlink, kRead>,
                                .mknod = Forward<&LiveFileSystem::MakeNode, kChange>,
                                .mkdir = Forward<&LiveFileSystem::MakeDirectory, kChange>,
-                               .unlink = Forward<&LiveFileSystem::RemoveFile, kChange>,
-                               .rmdir = Forward<&LiveFileSystem::RemoveDirectory, kChange>,
+                               .unlink = ForwardNameChange<&LiveFileSystem::RemoveFile>,
+                               .rmdir = ForwardNameChange<&LiveFileSystem::RemoveDirectory>,
                                .read = Forward<&FileSystem::Read, kRead>,
                                .flush = Forward<&FileSystem::Flush, kHandleChange>,
                                .release = Forward<&FileSystem::ReleaseFile, kHandleChange>,
@@ -41,7 +75,7 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .statfs = Forward<&FileSystem::GetUsage, kInspection>,
                                .listxattr = Forward<&FileSystem::ListXattrs, kInspection>,
                                .removexattr = Forward<&LiveFileSystem::RemoveXattr, kChange>,
-                               .create = Forward<&LiveFileSystem::Create, kChange>,
+                               .create = ForwardCreation,
                                .getlk = Forward<&FileSystem::TestRangeLock, kRead>,
                                .setlk = Forward<&FileSystem::SetRangeLock, kHandleChange>,
                                .flock = Forward<&FileSystem::SetFlock, kHandleChange>,
@@ -72,7 +106,7 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
   using enum Use;
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     const bool is_change = (file->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY;
-    is_change ? Forward<&FileSystem::Open, kChange>(request, node, file)
+    is_change ? ForwardWritableOpen(request, node, file)
               : Forward<&FileSystem::Open, kHandleChange>(request, node, file);
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
@@ -90,11 +124,11 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t source, const char* name, fuse_ino_t target, auto... rest) {
     if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
-    Forward<&LiveFileSystem::Rename, kChange>(request, source, name, target, rest...);
+    ForwardNameChange<&LiveFileSystem::Rename>(request, source, name, target, rest...);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, const char* name) {
     if (!FromRequest(request).ConvertOtherNode(request, node, directory)) return;
-    Forward<&LiveFileSystem::MakeLink, kChange>(request, node, directory, name);
+    ForwardNameChange<&LiveFileSystem::MakeLink>(request, node, directory, name);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t offset, fuse_file_info* file,
                                   fuse_ino_t target, auto... rest) {
@@ -130,8 +164,19 @@ FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node,
   if (SnapshotFileSystem::OwnsNode(node)) return &snapshots_;
   if (volume == nullptr || is_detached) return &volume_list_;
   volume->idle_time = {};
+  VolumeClient& client = *volume->attachment.client;
+  if (use <= Use::kRead && deferred_calls_.ShouldWait(fuse_req_ctx(request)->pid, client)) {
+    // A LOOKUP that fails with EIO would make the kernel drop its name.
+    connection_.StartHandler(request, use == Use::kRead ? RequestKind::kQuery : RequestKind::kMutation,
+                             deferred_calls_.WaitAndRepeat(request, client));
+    return nullptr;
+  }
   node = volume->GetNodeMap().GetInode(node).value();
   return volume->attachment.file_system.get();
+}
+
+LiveFileSystem* RoutingFileSystem::SelectLiveOwner(fuse_req_t request, fuse_ino_t& node) {
+  return static_cast<LiveFileSystem*>(SelectOwner(request, node, Use::kChange));
 }
 
 bool RoutingFileSystem::ConvertOtherNode(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node) {

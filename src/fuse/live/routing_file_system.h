@@ -6,6 +6,7 @@
 #pragma once
 
 #include "fuse/immutable/snapshot_file_system.h"
+#include "fuse/live/deferred_calls.h"
 #include "fuse/live/volume_list_file_system.h"
 
 namespace rowan {
@@ -35,12 +36,20 @@ class RoutingFileSystem final : public MountedFileSystem {
   // Starts the member function `kHandler` of `node`'s owner. For kChange, that is always a LiveFileSystem.
   template <auto kHandler, Use kUse, typename... Arguments>
   static void Forward(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  // As Forward, for the requests that DeferredCalls runs.
+  template <auto kHandler, typename... Arguments>
+  static void ForwardNameChange(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  static void ForwardCreation(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                              fuse_file_info* file);
+  static void ForwardWritableOpen(fuse_req_t request, fuse_ino_t node, fuse_file_info* file);
   static void AddIrregularOperations(fuse_lowlevel_ops& operations);
 
   // Null unless `node` is of a live volume.
   VolumeTable::Volume* FindVolume(fuse_ino_t node);
   // Null if the request has been refused or deferred. It converts `node` to the owner's name for it.
   FileSystem* SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use);
+  // As SelectOwner, for Use::kChange.
+  LiveFileSystem* SelectLiveOwner(fuse_req_t request, fuse_ino_t& node);
   // Converts the second node of a change likewise. Refuses the request and returns false if it has another owner.
   bool ConvertOtherNode(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node);
   Task<Status> SyncVolumes(fuse_req_t request);
@@ -51,6 +60,7 @@ class RoutingFileSystem final : public MountedFileSystem {
   SnapshotFileSystem snapshots_;
   VolumeTable volumes_;
   VolumeListFileSystem volume_list_;
+  DeferredCalls deferred_calls_{connection_};
 };
 
 }  // namespace rowan

@@ -74,10 +74,10 @@ TEST_F(VolumeDrainsTest, CycleOfRenamesDoesNotPreventTheHold) {
   EXPECT_EQ(*Drain(2s), 0s);
 }
 
-TEST_F(VolumeDrainsTest, LetsAProgramReplaceItsOpenFileOnce) {
+TEST_F(VolumeDrainsTest, LetsAProgramReplaceItsOpenFileOncePerAttempt) {
   ASSERT_TRUE(Commit(MakeMutation(MakeCreation("open"))).ok());
-  for (const bool is_first : {true, false}) {
-    ASSERT_TRUE(Drain(2s).ok());
+  for (const auto& [attempt, is_first] : {std::pair(1, true), std::pair(1, false), std::pair(2, true)}) {
+    ASSERT_TRUE(Drain(2s, LogIndex(attempt)).ok());
     const Mutation removal = MakeMutation(RemoveEntry{kRootInode, "open"});
     ASSERT_TRUE(IsDeferred(removal));
     simulator_.RunFor(1s);

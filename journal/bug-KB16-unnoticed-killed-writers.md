@@ -1,0 +1,17 @@
+# Several kinds of killed writer left no mark
+
+- **Found by:** known from reading; shown by an independent model-run test of the known issues.
+- **Symptom:** a release had the partial file of a child that was killed before its first write, of a writer that
+  handled SIGTERM, of a writer that the mount could not inspect, and of a crashed SMB application.
+- **Cause:** the mount counted only processes that had written, and only a signal in their exit status, which needs the
+  ptrace permission and a process id.
+- **Fix:** see "Killed writers" in `docs/releases.md`. The flag PF_SIGNALED needs no permission. Outside the PID
+  namespace, the fatal signal is still pending during the exit, so the kernel follows the FLUSH with an INTERRUPT.
+  Marking every failing exit or every hidden writer was rejected, because `grep > file` and all programs beside a
+  container would block publishes. Open: a handler that closes the file, a crashed SMB application (its CLOSE has only a
+  flag and a file id), and a hidden writer whose signal dumps core send exactly what a finished program sends.
+- **Cost:** a whole file is marked if its writer has a SIGTERM handler and fails with the file open, or is hidden and
+  gets a signal during `close`. An empty log is marked if a child that inherited it is killed. A hidden close of a
+  changed file takes 10 ms more.
+- **Test:** the tests of killed children, signal handlers and hidden writers in
+  `tests/integration/test_interrupted_writers.py`. The open cases are expected failures there and in `test_samba.py`.

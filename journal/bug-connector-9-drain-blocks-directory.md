@@ -1,0 +1,13 @@
+# A drain blocked reads in a directory
+
+- **Found by:** independent model-run tests of the connectors and of releases.
+- **Symptom:** while one program waited to create a file, another could not read its input from that directory, never
+  closed its frame, and failed the publish.
+- **Cause:** the deferred request waited with the kernel holding the lock of the directory.
+- **Fix:** the request fails with ESTALE, the kernel repeats the call, and the first request of that path walk waits
+  without a lock (`DeferredCalls`). Admitting the creation and omitting the file from the snapshot was rejected: a
+  release could then have a later file without an earlier one.
+- **Cost:** the directory is still locked for 30 ms by a creation, and for 0.6 s by an unlink or rename. The call has
+  no second repetition, so an ESTALE with another cause in that same call reaches the program. Callers without a thread
+  id, and all in the first minute after a restart, wait as before.
+- **Test:** `test_directory_stays_readable_while_a_call_in_it_waits` in `tests/integration/test_drain_waits.py`.

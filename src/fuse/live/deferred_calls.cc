@@ -1,0 +1,104 @@
+#include "fuse/live/deferred_calls.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxCallCount = 16384;
+// Longer than the hold for a snapshot.
+constexpr Duration kCreationHoldTimeout = 30ms;
+// A drain admits the removal of an open file only after it has deferred that same mutation for 0.3 s.
+constexpr Duration kNameChangeHoldTimeout = 600ms;
+// A successor does not know which calls are being repeated, and a second ESTALE would reach the program.
+constexpr Duration kResumptionDelay = 60s;
+// smbd polls each second, for a minute.
+constexpr Duration kMaxPollInterval = 5s;
+constexpr Duration kMaxPollDuration = 45s;
+
+// A drain defers this creation like any other, but it can never succeed.
+Task<Status> SendProbe(VolumeClient& client) {
+  const CreateInode probe{.directory = InodeId(INT64_MAX), .name = "probe", .mode = S_IFREG};
+  co_return (co_await client.Mutate(probe)).status();
+}
+
+Task<bool> IsDeferring(VolumeClient& client, Duration hold_timeout) {
+  co_return (co_await client.RunWithHoldTimeout(hold_timeout, SendProbe(client))).code == ErrorCode::kVolumeHeld;
+}
+
+}  // namespace
+
+DeferredCalls::DeferredCalls(FuseConnection& connection)
+    : connection_(connection),
+      start_time_(connection.runtime().Now() + (connection.is_resuming() ? kResumptionDelay : Duration::zero())),
+      repeated_calls_(kMaxCallCount),
+      polled_opens_(kMaxCallCount) {}
+
+Task<Status> DeferredCalls::RunUnlessHeld(pid_t thread_id, VolumeClient& client, Duration hold_timeout,
+                                          Task<Status> handler) {
+  const bool is_repeated = repeated_calls_.Find(thread_id) != nullptr;
+  if (is_repeated) repeated_calls_.Erase(thread_id);
+  if (is_repeated || thread_id == 0 || connection_.runtime().Now() < start_time_) return handler;
+  return client.RunWithHoldTimeout(hold_timeout, std::move(handler));
+}
+
+Status DeferredCalls::RequestRepetition(pid_t thread_id, const VolumeClient& client) {
+  repeated_calls_.Insert(thread_id, {client.volume().id});
+  return MakeError(ErrorCode::kStale);
+}
+
+Task<Status> DeferredCalls::RunCreation(fuse_req_t request, VolumeClient& client, std::string name, int flags,
+                                        Task<Status> handler) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const Status status = co_await RunUnlessHeld(thread_id, client, kCreationHoldTimeout, std::move(handler));
+  if (status.code != ErrorCode::kVolumeHeld) co_return status;
+  if (IsSambaOpen(thread_id, flags) && MayPollAgain(thread_id, name)) co_return MakeError(ErrorCode::kWouldBlock);
+  co_return RequestRepetition(thread_id, client);
+}
+
+Task<Status> DeferredCalls::RunNameChange(fuse_req_t request, VolumeClient& client, Task<Status> handler) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const Status status = co_await RunUnlessHeld(thread_id, client, kNameChangeHoldTimeout, std::move(handler));
+  co_return status.code == ErrorCode::kVolumeHeld ? RequestRepetition(thread_id, client) : status;
+}
+
+Task<Status> DeferredCalls::RunSambaOpen(fuse_req_t request, VolumeClient& client, uint64_t node,
+                                         Task<Status> handler) {
+  // No name has a slash.
+  if (co_await IsDeferring(client, kCreationHoldTimeout) &&
+      MayPollAgain(fuse_req_ctx(request)->pid, fmt::format("/{}", node))) {
+    co_return MakeError(ErrorCode::kWouldBlock);
+  }
+  co_return co_await handler;
+}
+
+bool DeferredCalls::IsSambaOpen(pid_t thread_id, int flags) {
+  return (flags & O_NONBLOCK) != 0 && connection_.inspector().ListSambaSockets(thread_id).has_value();
+}
+
+bool DeferredCalls::MayPollAgain(pid_t thread_id, const std::string& name) {
+  const TimePoint now = connection_.runtime().Now();
+  const PolledOpen* previous = polled_opens_.Find({thread_id, name});
+  const bool is_same_open = previous != nullptr && now < previous->last_time + kMaxPollInterval;
+  const TimePoint first_time = is_same_open ? previous->first_time : now;
+  polled_opens_.Insert({thread_id, name}, {first_time, now});
+  return now < first_time + kMaxPollDuration;
+}
+
+bool DeferredCalls::ShouldWait(pid_t thread_id, const VolumeClient& client) {
+  RepeatedCall* call = repeated_calls_.Find(thread_id);
+  return call != nullptr && call->volume == client.volume().id && !std::exchange(call->has_waited, true);
+}
+
+// After a signal the call waits in its mutation, where the signal has its usual effect.
+Task<Status> DeferredCalls::WaitAndRepeat(fuse_req_t request, VolumeClient& client) {
+  bool is_deferring = true;
+  while (is_deferring && fuse_req_interrupted(request) == 0) {
+    is_deferring = co_await IsDeferring(client, kNameChangeHoldTimeout);
+  }
+  connection_.DispatchAgain(request);
+  co_return Status{};
+}
+
+}  // namespace rowan

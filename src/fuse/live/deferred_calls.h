@@ -1,0 +1,52 @@
+// Keeps a call that a drain defers from blocking the writers for which that drain waits.
+//
+// The kernel holds the lock of a directory during a creation, link, unlink or rename, and reads need it too. So such a
+// request fails with ESTALE, upon which the kernel repeats the call once, and the first request of that second path
+// walk waits instead, without a lock. smbd serves all programs of an SMB client on one thread. Its open fails with
+// EAGAIN, which it repeats each second while it serves the others.
+#pragma once
+
+#include "base/lru_cache.h"
+#include "client/volume_client.h"
+#include "fuse/device/fuse_connection.h"
+
+namespace rowan {
+
+class DeferredCalls {
+ public:
+  explicit DeferredCalls(FuseConnection& connection);
+
+  // These run the `handler` of a request on the volume of `client`: a CREATE; a LINK, UNLINK, RMDIR or RENAME; and an
+  // OPEN for writing while another file is unfinished, after which smbd may truncate the file.
+  Task<Status> RunCreation(fuse_req_t request, VolumeClient& client, std::string name, int flags, Task<Status> handler);
+  Task<Status> RunNameChange(fuse_req_t request, VolumeClient& client, Task<Status> handler);
+  Task<Status> RunSambaOpen(fuse_req_t request, VolumeClient& client, uint64_t node, Task<Status> handler);
+  bool IsSambaOpen(pid_t thread_id, int flags);
+
+  // Whether the query of `thread_id` begins a second path walk. It must then run WaitAndRepeat instead of its handler.
+  bool ShouldWait(pid_t thread_id, const VolumeClient& client);
+  Task<Status> WaitAndRepeat(fuse_req_t request, VolumeClient& client);
+
+ private:
+  struct RepeatedCall {
+    VolumeId volume;
+    bool has_waited = false;
+  };
+  struct PolledOpen {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
+  // kVolumeHeld if the call may be repeated, and the volume has deferred it for `hold_timeout`.
+  Task<Status> RunUnlessHeld(pid_t thread_id, VolumeClient& client, Duration hold_timeout, Task<Status> handler);
+  Status RequestRepetition(pid_t thread_id, const VolumeClient& client);
+  // Records an attempt of smbd to open `name`. False if it will soon give up.
+  bool MayPollAgain(pid_t thread_id, const std::string& name);
+
+  FuseConnection& connection_;
+  const TimePoint start_time_;  // Until then, calls wait in their own request.
+  LruCache<pid_t, RepeatedCall> repeated_calls_;
+  LruCache<std::pair<pid_t, std::string>, PolledOpen> polled_opens_;
+};
+
+}  // namespace rowan

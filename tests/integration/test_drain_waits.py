@@ -1,0 +1,100 @@
+"""A call that waits for a publish must not block the writers for which that publish waits."""
+
+import os
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+from harness.samba import share_directory
+from harness.smb_session import DELETE, FILE_DELETE_ON_CLOSE, FILE_OPEN, SmbSession
+from mount_support import requires_root
+
+CALLS = {
+    "creation": lambda root: (root / "new").write_text("whole"),
+    "unlink": lambda root: (root / "old").unlink(),
+    "rename": lambda root: (root / "old").rename(root / "new"),
+}
+
+
+@pytest.fixture
+def assets_cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3)
+    cluster.run("volume", "create", "assets")
+    return cluster
+
+
+def start_long_drain(cluster):
+    """Returns a publisher whose last drain has begun, which lasts for 21 s. The one before it has lasted for 4 s."""
+    path = cluster.mount("assets").path / "probe"
+
+    def measure_truncation():
+        start_time = time.monotonic()
+        path.write_text("probe")
+        return time.monotonic() - start_time
+
+    path.write_text("probe")
+    publisher = cluster.spawn("release", "publish", "assets")
+    wait_until(lambda: measure_truncation() > 3, "the second drain has ended")
+    time.sleep(1.5)  # The pause.
+    return publisher
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_directory_stays_readable_while_a_call_in_it_waits(assets_cluster, call):
+    root = assets_cluster.mount("assets").path
+    other_root = assets_cluster.mount("assets").path
+    (root / "old").write_text("old")
+    (other_root / "plate").write_text("plate")
+    with ThreadPoolExecutor() as executor:
+        with open(root / "frame", "wb", buffering=0) as frame:
+            publisher = start_long_drain(assets_cluster)
+            waiter = executor.submit(CALLS[call], root)
+            time.sleep(0.3)
+            frame.write((root / "plate").read_bytes())
+            assert sorted(os.listdir(root)) == ["frame", "old", "plate", "probe"]
+            assert not waiter.done()
+        assert publisher.wait(60) == 0
+        waiter.result(60)
+    assert (root / "new").exists() == (call != "unlink")
+
+
+@requires_root
+@pytest.mark.parametrize("name", ["new", "old"])
+def test_smb_client_closes_a_file_while_its_other_open_waits(assets_cluster, name):
+    root = assets_cluster.mount("assets").path
+    (root / "old").write_text("old")
+    with share_directory(assets_cluster, root) as client:
+        session = SmbSession(client.port, os.urandom(16))
+        with session.connection:
+            session.write_file(file_id := session.create_file("frame"), b"whole")
+            publisher = start_long_drain(assets_cluster)
+            session.start_create(name)
+            session.start_close(file_id)
+            assert len(session.receive_reply()) == 60, "the reply to the CLOSE must come first"
+            assert publisher.wait(60) == 0
+            session.write_file(file_id := session.receive_reply()[64:80], b"second")
+            session.close_file(file_id)
+    assert (root / name).read_text() == "second"
+    assert (assets_cluster.mount_release("assets").path / "current/assets/old").read_text() == "old"
+
+
+@requires_root
+@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd", raises=AssertionError)
+def test_smb_client_closes_a_file_while_its_deletion_waits(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    (root / "old").write_text("old")
+    with share_directory(assets_cluster, root) as client:
+        session = SmbSession(client.port, os.urandom(16))
+        with session.connection:
+            session.write_file(file_id := session.create_file("frame"), b"whole")
+            publisher = start_long_drain(assets_cluster)
+            session.start_create("old", DELETE, FILE_OPEN, FILE_DELETE_ON_CLOSE)
+            session.start_close(session.receive_reply()[64:80])
+            session.start_close(file_id)
+            has_reply = bool(select.select([session.connection], [], [], 3)[0])
+            assets_cluster.run("release", "cancel", "assets", check=False)
+            publisher.wait(60)
+    assert has_reply
