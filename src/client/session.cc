@@ -20,12 +20,11 @@ Operation ConvertToFeatureVersion2(Operation operation) {
   return operation;
 }
 
-// Unlike an operation's own kStale, this refusal precedes the deduplication, and the volume can be restored.
+}  // namespace
+
 bool IsVolumeDeleted(const Status& error) {
   return error.code == ErrorCode::kStale && error.message.starts_with("volume ") && error.message.ends_with(" deleted");
 }
-
-}  // namespace
 
 Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
   if (const auto found = generations_.find(attempts.address()); found != generations_.end()) co_return found->second;

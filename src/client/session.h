@@ -19,6 +19,9 @@ struct MutationOptions {
   std::optional<Duration> hold_timeout;  // As in VolumeClient::RunWithHoldTimeout.
 };
 
+// Unlike an operation's own kStale, this refusal precedes the deduplication, and the volume can be restored.
+bool IsVolumeDeleted(const Status& error);
+
 class Session {
  public:
   // With SessionId(), it can only send OpenSession.

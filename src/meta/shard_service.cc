@@ -329,6 +329,9 @@ Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request re
   if (EndsAllReadLeases(request)) {
     co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
   }
+  if constexpr (std::is_same_v<Request, HoldVolumeRequest>) {
+    ROWAN_CO_RETURN_IF_ERROR(leadership_->drains.AdmitHold(request.volume));
+  }
   if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
     // A hold begins only when no file is open for writing.
     if (request.hold_id == 0 && !request.source_snapshot) {

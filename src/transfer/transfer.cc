@@ -54,9 +54,17 @@ Task<Result<TreeInode::Pointer>> WalkPath(VolumeTree& volume, PathComponents com
   co_return inode;
 }
 
-Task<Status> RunMarkedImport(VolumeClient& client, std::string path, Task<Status> copy) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await client.Mutate(MarkImport{path, /*is_finished=*/false}));
-  if (const Status status = co_await copy; !status.ok()) {
+Task<Status> RunMarkedImport(VolumeClient& client, std::string local_path, std::string path, Task<Status> copy) {
+  MarkImport mark{path};
+  if (client.feature_version() >= kFeatureVersion4) {
+    std::error_code error;  // It leaves the path empty, which matches no other import.
+    mark.source_path = std::filesystem::canonical(local_path, error);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await client.Mutate(mark));
+  if (const Status status = co_await copy; status.code == ErrorCode::kReadOnly) {
+    co_return MakeError(status.code, "{}; a revert, demotion or exclusive writer has stopped the import to {:?}",
+                        status, path);
+  } else if (!status.ok()) {
     co_return MakeError(status.code, "{}; releases of {:?} are blocked until an import to {:?} succeeds", status,
                         client.volume().name, path);
   }
@@ -80,7 +88,8 @@ Task<Status> CheckNoOtherSession(VolumeClient& client) {
                       client.volume().name, usage.session_count - 1);
 }
 
-Task<Status> ImportImage(VolumeTree& volume, TreeInode& image, const CopyOptions& options, CopyProgress& progress) {
+Task<Status> ImportImage(VolumeTree& volume, std::string local_path, TreeInode& image, const CopyOptions& options,
+                         CopyProgress& progress) {
   VolumeClient& client = volume.client;
   const std::string& name = client.volume().name;
   if (!S_ISREG(image.attributes().mode)) {
@@ -94,7 +103,7 @@ Task<Status> ImportImage(VolumeTree& volume, TreeInode& image, const CopyOptions
                         image.attributes().size, name, device->attributes().size);
   }
   if (options.is_dry_run) co_return co_await CopyTree(image, nullptr, name, options, progress);
-  co_return co_await RunMarkedImport(client, "/", OverwriteBlocks(client, image, *device, progress));
+  co_return co_await RunMarkedImport(client, local_path, "/", OverwriteBlocks(client, image, *device, progress));
 }
 
 Status CheckDirectoryTarget(const Result<TreeInode::Pointer>& target, const std::string& path) {
@@ -155,7 +164,7 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool&
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(tree->parent_directory().LookUp(tree->root_name()), options.copy));
   if (client.volume().is_block) {
     if (!options.is_forced) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNoOtherSession(client));
-    co_return co_await ImportImage(volume, **source, options.copy, progress);
+    co_return co_await ImportImage(volume, options.local_path, **source, options.copy, progress);
   }
 
   const Result<TreeInode::Pointer> target = co_await WalkPath(volume, path);
@@ -183,7 +192,8 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool&
   ROWAN_CO_RETURN_IF_ERROR(parent);
   if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
   Task<Status> copy = CopyTree(**source, parent->get(), name, options.copy, progress);
-  co_return co_await (is_dry_run ? std::move(copy) : RunMarkedImport(client, target_path, std::move(copy)));
+  co_return co_await (is_dry_run ? std::move(copy)
+                                 : RunMarkedImport(client, options.local_path, target_path, std::move(copy)));
 }
 
 Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,

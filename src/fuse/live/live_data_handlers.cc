@@ -119,7 +119,6 @@ Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t off
 
 Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
   const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
-  co_await file.BeginChange(/*thread_id=*/0);
   Status status = co_await file.Flush();
   if (status.ok()) {
     status = co_await WriteMaskedBytes(client_, write, data, mask);
@@ -129,7 +128,6 @@ Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer 
   } else {
     baselines_.RecordFailedWrite(write.inode, write.offset, mask);
     file.RecordPageWriteError(status.code);
-    file.RecordFailure(UnfinishedCause::kWriteFailed);
   }
   co_return status;
 }
@@ -229,7 +227,6 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   ROWAN_CO_ASSIGN_OR_RETURN(allocation.clears_privilege_bits, co_await RemovePrivileges(request, allocation.inode));
   if (allocation.extends_size) co_await RecordExtension(node);
   const auto open_file = FindOpenFile(node);
-  co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
   if (allocation.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, allocation.inode));
   // The kernel would zero a part of a page in place, which would then differ from its baseline.
@@ -252,13 +249,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
-  co_await target_file->BeginChange(fuse_req_ctx(request)->pid);
-  Result<MutationResult> copied = co_await client_.Mutate(copy);
-  // After EINVAL, programs copy with read and write.
-  if (!copied.ok() && copied.code() != ErrorCode::kInvalidArgument) {
-    target_file->RecordFailure(UnfinishedCause::kWriteFailed);
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
   target_file->RecordResult(result);
   co_await watcher_.ReplaceReturnedLeases();
   if (result.range.length > 0) {

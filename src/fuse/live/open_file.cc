@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/session.h"
 
 namespace rowan {
 namespace {
@@ -230,7 +231,7 @@ Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
   if (!has_pending_close_) co_return Status{};
   const auto result = co_await client_.Mutate(CloseFile{inode(), state_.failure});
-  const bool is_file_deleted = result.code() == ErrorCode::kStale || result.code() == ErrorCode::kNotFound;
+  const bool is_file_deleted = result.code() == ErrorCode::kStale && !IsVolumeDeleted(result.status());
   if (!result.ok() && !is_file_deleted) co_return result.status();
   // A change that was cancelled while it waited for this close has left a failure for the next one.
   if (!std::exchange(has_pending_close_, false)) co_return Status{};

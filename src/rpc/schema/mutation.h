@@ -345,6 +345,11 @@ struct MarkImport {
   std::string path;
   bool is_finished = false;
 
+  static constexpr size_t kBaseFieldCount = 2;
+  // Absolute, on the session's host. The import replaces the mark of an earlier one of this source, even if that
+  // session still exists. Feature version 4.
+  std::string source_path;
+
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
             OperationTargets()};

@@ -19,7 +19,13 @@ struct ImportMark {
   using Format = StoredRecordFormat;
   SessionId session;
   std::string host_name;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  std::string source_path;  // As in MarkImport.
 };
+
+// From feature version 4 on, each import has its own key: its path, this character and its session.
+constexpr char kImportKeySeparator = '\0';
 
 // The row of kNoSession. The row of a session is just its host's name.
 struct ReportedMark {
@@ -30,6 +36,21 @@ struct ReportedMark {
 
 Key MakeMarkKey(const LiveVolume& volume, InodeId inode, SessionId writer) {
   return volume.MakeKey(VolumeTable::kUnfinishedFiles, inode, writer);
+}
+
+// Returns the rows of all imports to `path`.
+std::vector<StoredPair> ListImportRows(LiveVolume& volume, std::string_view path) {
+  const std::string key = volume.MakeNameKey(VolumeTable::kImports, path);
+  return ListStored(volume.store(), key, key + static_cast<char>(kImportKeySeparator + 1), SIZE_MAX);
+}
+
+// Returns the path in `key`, and whether a session follows it.
+std::pair<std::string_view, bool> SplitImportKey(std::string_view key, const ImportMark& mark) {
+  std::string_view path = KeyReader::SkipVolumePrefix(key).remaining();
+  const std::string suffix = fmt::format("{}{}", kImportKeySeparator, mark.session.value());
+  const bool has_session = path.ends_with(suffix);
+  if (has_session) path.remove_suffix(suffix.size());
+  return {path, has_session};
 }
 
 std::string BuildPath(LiveVolume& volume, InodeId id) {
@@ -91,7 +112,8 @@ UnfinishedFile DecodeMark(LiveVolume& volume, VolumeTable table, const StoredPai
   KeyReader key = KeyReader::SkipVolumePrefix(row.key);
   if (table == VolumeTable::kImports) {
     auto mark = DecodeStored<ImportMark>(volume.store(), row.value);
-    return {InodeId(), std::string(key.remaining()), std::move(mark.host_name), GetSessionCause(volume, mark.session)};
+    const std::string_view path = SplitImportKey(row.key, mark).first;
+    return {InodeId(), std::string(path), std::move(mark.host_name), GetSessionCause(volume, mark.session)};
   }
   const InodeId inode(key.ReadInteger());
   const SessionId writer(key.ReadInteger());
@@ -143,9 +165,9 @@ void ClearAllMarks(LiveVolume& volume, Inode& file) {
 
 Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& command) {
   if (!command.inode) {
-    const std::string key = volume.MakeNameKey(VolumeTable::kImports, command.import_path);
-    if (!volume.store().Get(key)) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
-    volume.store().Delete(key);
+    const std::vector<StoredPair> rows = ListImportRows(volume, command.import_path);
+    if (rows.empty()) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
+    for (const StoredPair& row : rows) volume.store().Delete(row.key);
     return {};
   }
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(command.inode));
@@ -185,9 +207,14 @@ void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<Unfinishe
 void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
   const Key prefix = volume.MakeKey(VolumeTable::kImports);
   for (const StoredPair& row : ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), SIZE_MAX)) {
-    if (DecodeMark(volume, VolumeTable::kImports, row).cause != UnfinishedCause::kOpen) {
-      volume.store().Delete(row.key);
+    const auto mark = DecodeStored<ImportMark>(volume.store(), row.value);
+    if (Cached<Session>& session = LoadSession(volume, mark.session); session.exists()) {
+      // An import that began before feature version 4 continues, and keeps its mark.
+      if (!SplitImportKey(row.key, mark).second) continue;
+      session->is_writer = false;
+      volume.map.cache().Write(session);
     }
+    volume.store().Delete(row.key);
   }
   for (const UnfinishedFile& mark : marks) {
     if (!mark.inode) {
@@ -303,12 +330,26 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
     return MakeError(ErrorCode::kNameTooLong, "import path has {} bytes, but the limit is {}", operation.path.size(),
                      kMaxPathBytes);
   }
-  const std::string key = volume.MakeNameKey(VolumeTable::kImports, operation.path);
+  std::string key = volume.MakeNameKey(VolumeTable::kImports, operation.path);
+  const ImportMark mark{context.session, LoadSession(volume, context.session)->host_name, operation.source_path};
+  if (context.feature_version >= kFeatureVersion4) {
+    if (operation.path.find(kImportKeySeparator) != std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument, "import path {:?} contains a null character", operation.path);
+    }
+    for (const StoredPair& row : ListImportRows(volume, operation.path)) {
+      const auto other = DecodeStored<ImportMark>(volume.store(), row.value);
+      // The session of a killed import lasts for a minute, and its repetition must not wait for that.
+      const bool is_repeated =
+          !mark.source_path.empty() && other.source_path == mark.source_path && other.host_name == mark.host_name;
+      const bool is_over = other.session == mark.session || !LoadSession(volume, other.session).exists();
+      if (operation.is_finished ? is_over : is_repeated) volume.store().Delete(row.key);
+    }
+    key += fmt::format("{}{}", kImportKeySeparator, context.session.value());
+  }
   if (operation.is_finished) {
     volume.store().Delete(key);
   } else {
-    volume.store().Put(key,
-                       EncodeToString(ImportMark{context.session, LoadSession(volume, context.session)->host_name}));
+    volume.store().Put(key, EncodeToString(mark));
   }
   return MutationResult();
 }

@@ -25,7 +25,8 @@ Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& comma
 // Returns the mark that a copy of `file`, which is of `snapshot`, must have. Its host is unknown, and empty, if the
 // snapshot's list omits it.
 std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot, const Inode& file);
-// These two are for restored or mirrored content. No close can end the new marks. Imports that are running keep theirs.
+// These two are for restored or mirrored content. No close can end the new marks. A running import is stopped,
+// because what it has copied is gone.
 void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark);
 void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
 

@@ -59,6 +59,16 @@ TEST_F(BackupTest, RevertsAndMirrorsKeepUnfinishedMarks) {
   EXPECT_THAT(ListUnfinishedPaths(shard_), IsEmpty());
 }
 
+TEST_F(BackupTest, RevertStopsAnImportAndEndsItsMark) {
+  shard_.CreateSnapshot("clean");
+  const SessionId importer = shard_.OpenWriter("importer");
+  ASSERT_TRUE(shard_.Mutate(MarkImport{"/"}, importer).ok());
+  Revert("clean");
+  EXPECT_THAT(shard_.RunQuery(ListUnfinishedQuery())->files, IsEmpty());
+  EXPECT_EQ(shard_.Mutate(CreateInode{kRootInode, "late", S_IFREG | 0644}, importer).code(), ErrorCode::kReadOnly);
+  EXPECT_EQ(shard_.Mutate(MarkImport{"/", /*is_finished=*/true}, importer).code(), ErrorCode::kReadOnly);
+}
+
 TEST_F(BackupTest, RevertOutdatesEverythingThatWasCachedDuringIt) {
   const ObjectId old_object = shard_.Write(file_, 0, 10);
   shard_.CreateSnapshot("good");

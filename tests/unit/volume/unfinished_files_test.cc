@@ -100,6 +100,30 @@ TEST_F(UnfinishedFilesTest, UnfinishedImportOutlivesItsSession) {
   EXPECT_EQ(Hold(), Status());
 }
 
+TEST_F(UnfinishedFilesTest, ImportEndsOnlyItsOwnMarkAndThatOfTheImportThatItRepeats) {
+  const auto run_import = [&](const std::string& host_name, const std::string& source_path) {
+    const SessionId importer = OpenWriter(host_name);
+    for (const bool is_finished : {false, true}) {
+      ASSERT_TRUE(Mutate(MarkImport{"/", is_finished, source_path}, importer).ok());
+    }
+  };
+  ASSERT_TRUE(Mutate(MarkImport{"/", false, "/long"}).ok());
+  run_import("host-a", "/short");
+  run_import("host-b", "/long");
+  EXPECT_EQ(Hold().message, R"(host "host-a" is still importing "/")");
+  run_import("host-a", "/long");
+  EXPECT_EQ(Hold(), Status());
+}
+
+TEST_F(UnfinishedFilesTest, AcceptingAPathEndsTheMarksOfAllItsImports) {
+  ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
+  ASSERT_TRUE(Mutate(MarkImport{"/textures"}, OpenWriter("host-b")).ok());
+  ASSERT_TRUE(Mutate(MarkImport{"/textures/wood"}).ok());
+  EXPECT_EQ(ListFiles().size(), 3);
+  ASSERT_TRUE(Apply(AcceptUnfinishedCommand{kGroup, kVolume, InodeId(), "/textures"}).ok());
+  EXPECT_EQ(ListFiles(), std::vector({UnfinishedFile{InodeId(), "/textures/wood", "host-a"}}));
+}
+
 TEST_F(UnfinishedFilesTest, SnapshotAndItsReplicaKeepTheMarks) {
   Write(file_, 0, 10);
   const Version unfinished = CreateSnapshot("unfinished");
