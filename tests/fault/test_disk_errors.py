@@ -7,6 +7,7 @@ import resource
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -96,20 +97,19 @@ def test_unreadable_page_is_repaired(small_cluster, move_node, tmp_path, name, p
 def test_store_rebuilds_an_index_whose_damage_a_compaction_finds(small_cluster):
     cluster = small_cluster
     mount = cluster.mount("files").path
-    contents = write_files(mount, 2000, 100)
+    contents = {f"file-{index}": generate_data(index, PAGE_BYTES) for index in range(6000)}
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda name: (mount / name).write_bytes(contents[name]), contents))
     cluster.run("gc")
-    cluster.stop_node("store-0")
-    # The lists of records precede only the segments' totals and the table's index, and no lookup reads them.
+    # The lists of records are near the end of the table, and no lookup reads them.
     table = max((cluster.get_node_directory("store-0") / "data/objects/index").glob("*.sst"), key=os.path.getsize)
-    content = bytearray(table.read_bytes())
-    content[len(content) * 85 // 100] ^= 1
-    table.write_bytes(content)
-    # Each start flushes a table, and a dozen tables start a compaction.
-    for _ in range(20):
-        cluster.start_node("store-0")
-        cluster.wait_until_healthy(20)
-        cluster.stop_node("store-0")
-    cluster.start_node("store-0")
+    with table.open("r+b", buffering=0) as file:
+        offset = table.stat().st_size * 80 // 100
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+    # Each collection flushes a table, and a dozen tables start a compaction.
+    for index in range(20):
+        (mount / f"added-{index}").write_bytes(b"x")
+        cluster.run("gc", check=False)
     assert count_log_lines(cluster, "rebuilding the index", "store-0") == 1
     wait_until_consistent(cluster)
     assert find_wrong_files(mount, contents) == []
@@ -118,23 +118,29 @@ def test_store_rebuilds_an_index_whose_damage_a_compaction_finds(small_cluster):
 def test_store_recovers_when_its_flushes_work_again(small_cluster):
     cluster = small_cluster
     mount = cluster.mount("files").path
-    contents = write_files(mount, 5, 5000)
-    cluster.run("gc")
-    contents.update(write_files(mount, 5, 5000))
-    command = ["strace", "-f", "-qq", "-o", os.devnull, "-e", "inject=fsync,fdatasync:error=EIO", "-e",
+    contents = {}
+    command = ["strace", "-f", "-o", os.devnull, "-e", "inject=fsync,fdatasync:error=EIO", "-e",
                "trace=fsync,fdatasync", "-p", str(cluster.get_pid("store-0"))]
-    with subprocess.Popen(command) as tracer:
-        def has_write_failed():
-            contents.update(write_files(mount, 5, 5000))
-            return count_log_lines(cluster, "closing segment", "store-0")
 
-        try:
-            wait_until(has_write_failed, "a flush of a segment has failed", TIMEOUT)
-            # Its checkpoint fails too, so the store reopens its index, and replays that segment.
-            cluster.run("gc", check=False)
-            wait_until(lambda: count_log_lines(cluster, "cannot maintain", "store-0"), "the index is closed", 60)
-        finally:
-            tracer.terminate()
+    def fail_flushes():
+        """Returns true if a flush of a segment has failed before one of the index, which then replays the segment."""
+        cluster.wait_until_healthy(30)
+        cluster.run("gc")
+        contents.update(write_files(mount, 5, 5000))
+        failure_count = count_log_lines(cluster, "cannot maintain", "store-0")
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+            try:
+                assert b"attached" in tracer.stderr.readline()
+                contents.update(write_files(mount, 5, 5000))
+                cluster.run("gc", check=False)
+                wait_until(lambda: count_log_lines(cluster, "cannot maintain", "store-0") > failure_count,
+                           "the index is closed", 60)
+            finally:
+                tracer.terminate()
+                tracer.communicate()
+        return count_log_lines(cluster, "closing segment", "store-0")
+
+    wait_until(fail_flushes, "a flush of a segment has failed", TIMEOUT)
     cluster.wait_until_healthy(30)
     wait_until_consistent(cluster)
     assert find_wrong_files(mount, contents) == []

@@ -66,8 +66,10 @@ def write_format_3(is_crashed):
 def check_format_3_content(cluster, mount):
     assert (mount / "texture").read_bytes() == get_patched_texture("first", "second")
     assert (mount / ".snapshots/first/texture").read_bytes() == get_patched_texture("first")
-    records = cluster.run_json("volume", "audit", "shots")["records"]
-    assert [record["path"] for record in records] == ["/texture", "/removed"]
+    # The records expire 30 days after the archive was written.
+    audit = cluster.run_json("volume", "audit", "shots")
+    expected_paths = [] if audit["dropped_until"] else ["/texture", "/texture", "/removed"]
+    assert [record["path"] for record in audit["records"]] == expected_paths
     assert (cluster.mount("demoted").path / "texture").read_bytes() == TEXTURE
 
 
