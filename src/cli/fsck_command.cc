@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/map_check.h"
 
 namespace rowan {
 namespace {
@@ -94,20 +95,37 @@ struct FsckReport {
   }
 };
 
+// Fails with kCorrupt if records of the volume are missing, and adds the affected files to `report.problems`.
+Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report) {
+  if (!admin.topology().HasFeatureVersion(kFeatureVersion4)) return {};
+  const CheckVolumeMapRequest request{volume.group, volume.id, admin.runtime().GetRandom() | 1};
+  std::optional<MapSummary> summary;
+  while (!summary) {
+    ROWAN_ASSIGN_OR_RETURN(summary, admin.CallVolume(request));
+  }
+  if (summary->defect_count == 0) return {};
+  for (const std::string& file : summary->damaged_files) {
+    report.problems.push_back(fmt::format("In volume {:?}, {}", volume.name, file));
+  }
+  return MakeError(ErrorCode::kCorrupt, "its map lacks records; see \"A map lacks records\" in the runbooks");
+}
+
 void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
   ProgressLine progress_line;
+  const Status map_status = CheckMap(admin, volume, report);
   const Result<VolumeCheckReport> result = checker.CheckVolume(volume, [&](const VolumeCheckReport& partial) {
     progress_line.Update(fmt::format("Checking {}: {} objects, {}", volume.name, partial.object_count,
                                      FormatSize(partial.object_bytes)));
   });
-  if (!result.ok()) {
+  if (const Status status = result.ok() ? map_status : result.status(); !status.ok()) {
     // A volume may be purged during the check.
     const auto location = admin.CallCatalog(LocateVolumeRequest{volume.id});
     if (location.ok() && !*location) return;
-    const Status failure = MakeError(result.code(), "volume {:?} was not checked: {}", volume.name, result.status());
+    const Status failure = MakeError(status.code, "volume {:?} {}: {}", volume.name,
+                                     status.code == ErrorCode::kCorrupt ? "is damaged" : "was not checked", status);
     report.problems.push_back(failure.message);
     if (report.first_failure.ok()) report.first_failure = failure;
-    return;
+    if (!result.ok()) return;
   }
   report.AddVolume(volume.name, *result);
   if (result->lost_objects.empty()) return;

@@ -187,7 +187,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),
-      backup_worker(context, shard, *leases, *recalls, *cuts) {}
+      backup_worker(context, shard, *leases, *recalls, *cuts),
+      replica_comparer(context, shard, options.comparison_interval) {}
 
 ShardService::Leadership::~Leadership() {
   cuts->Stop();
@@ -384,6 +385,8 @@ template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleBackupQuery(const PeerIdentity& /*peer*/,
                                                                          Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  if (std::is_same_v<Request, ReadMirrorPageRequest>)
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
 }
 
@@ -509,12 +512,14 @@ Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer
 Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                 ReadDifferenceRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ReadDifference(request); });
 }
 
 Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
                                                                         CheckObjectsRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
     std::vector<ObjectState> states;
     states.reserve(request.objects.size());

@@ -5,8 +5,10 @@
 
 #include "meta/backup_worker.h"
 #include "meta/batch_pacer.h"
+#include "meta/map_check_service.h"
 #include "meta/recall_manager.h"
 #include "meta/recoder.h"
+#include "meta/replica_comparer.h"
 #include "meta/space_reclaimer.h"
 #include "meta/volume_drains.h"
 #include "meta/volume_mover.h"
@@ -21,6 +23,7 @@ class ShardService {
   std::shared_ptr<LeaseAuthority> FindLeaseAuthority() { return IsLeading() ? leadership_->leases : nullptr; }
   // For NodeReport::fenced_nodes.
   std::set<NodeId> ListFencedNodes();
+  std::optional<Problem> FindMapProblem() { return map_check_service_.FindProblem(); }
   bool IsCompactionBehind() { return IsLeading() && leadership_->compactor.is_behind(); }
 
  private:
@@ -44,6 +47,7 @@ class ShardService {
     SpaceReclaimer space_reclaimer;
     VolumeMover volume_mover;
     BackupWorker backup_worker;
+    ReplicaComparer replica_comparer;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };
@@ -96,6 +100,7 @@ class ShardService {
   ShardOptions options_;
   PayloadClient payload_;
   Shard shard_;
+  MapCheckService map_check_service_{context_, shard_};
   std::unique_ptr<Leadership> leadership_;
   TaskGroup tasks_;
 };

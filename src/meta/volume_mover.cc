@@ -54,6 +54,9 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
 }
 
 Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
+  // A target of an earlier release cannot check its copy.
+  bool needs_verification = context_.cluster.topology().HasFeatureVersion(kFeatureVersion4);
   shard_.state().migrations().BeginExport(page.volume);
   const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
   const auto read_page = [this](ShardState& state) -> Result<ExportPage> {
@@ -74,12 +77,48 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
     if (is_frozen || exported.is_scanning) continue;
     if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
     if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {
+      if (std::exchange(needs_verification, false)) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await VerifyCopy(page));
+        freeze_deadline.reset();
+        continue;
+      }
       ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; },
                                                           ProposeMigrationStep({page.volume, MigrationStep::kFreeze})));
       is_frozen = true;
     }
   }
   co_return {};
+}
+
+Task<Status> VolumeMover::VerifyCopy(ReceiveVolumeRequest& page) {
+  // Without a suspension, so that the pages end at the records that the check sees.
+  const uint64_t check_id = context_.runtime.GetRandom() | 1;
+  ROWAN_CO_RETURN_IF_ERROR(shard_.map_checks().StartVolumeCheck(check_id, page.volume));
+  std::vector<ExportPage> backlog;
+  do {
+    backlog.push_back(shard_.state().migrations().ReadExportPage());
+  } while (backlog.back().backlog_count > 0);
+  ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
+  for (ExportPage& exported : backlog) {
+    ++page.page_number;
+    page.changes = std::move(exported.changes);
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page, kPageTimeout));
+  }
+
+  const CheckVolumeMapRequest request{page.group, page.volume, check_id, /*is_arriving=*/true};
+  std::optional<MapSummary> copy;
+  std::optional<MapSummary> original;
+  while (!copy || !original) {
+    if (!copy) {
+      ROWAN_CO_ASSIGN_OR_RETURN(copy, co_await context_.cluster.GetGroupClient(page.group).Call(request, kPageTimeout));
+    }
+    if (!original) {
+      ROWAN_CO_ASSIGN_OR_RETURN(original, co_await shard_.PollMapCheck(check_id));
+    }
+  }
+  if (copy->digest == original->digest && copy->defect_count == original->defect_count) co_return {};
+  co_return MakeError(ErrorCode::kCorrupt, "the copy of {} records differs from the original of {}", copy->record_count,
+                      original->record_count);
 }
 
 Task<Result<ArrivalState>> VolumeMover::SendPage(const ReceiveVolumeRequest& page, Duration timeout) {

@@ -24,6 +24,8 @@ class VolumeMover {
   // Freezes the volume and sends all its records, but does not activate the target. `page` is then the last one sent.
   Task<Status> CopyVolume(ReceiveVolumeRequest& page);
   Task<Result<ArrivalState>> SendPage(const ReceiveVolumeRequest& page, Duration timeout);
+  // Sends the backlog, and compares the target's copy with this shard's records of that moment. The volume serves.
+  Task<Status> VerifyCopy(ReceiveVolumeRequest& page);
   Task<Result<Empty>> ProposeMigrationStep(AdvanceMigration command);
 
   NodeContext context_;
