@@ -36,8 +36,7 @@ void CompactionPacer::RecordFills(std::span<const StoreFill> fills, uint32_t dat
   max_store_fill_ = 0;
   for (const StoreFill& fill : fills) {
     const double store_fill = get_fill(fill.used_bytes, fill.capacity_bytes);
-    // The free space of a stalled or failing disk takes no writes.
-    if (fill.is_disk_unwritable && store_fill < kEagerStoreFill) continue;
+    if (fill.IsStalled()) continue;  // Its free space takes no writes.
     used_bytes += std::min(fill.used_bytes, fill.capacity_bytes);
     capacity_bytes += fill.capacity_bytes;
     if (store_fill < kMaxReachableFill) max_store_fill_ = std::max(max_store_fill_, store_fill);

@@ -91,9 +91,7 @@ Task<> Compactor::RefreshFills() {
         co_await context_.cluster.GetGroupClient(kCatalogGroup).Call(GetStoreFillsRequest{}, kCatalogTimeout);
     if (fills.ok()) {
       pacer_.RecordFills(fills->stores, GetCurrentDataFragmentCount(context_.cluster.topology()));
-      for (const StoreFill& fill : fills->stores) {
-        if (fill.is_disk_unwritable) rewriter_.payload().AvoidStore(fill.store);
-      }
+      rewriter_.payload().RecordStoreFills(fills->stores);
     }
     fills_refreshed_.NotifyAll();
     SetBehind(pacer_.IsBehind(context_.runtime.Now()));

@@ -55,7 +55,9 @@ Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Codi
 
 bool PayloadClient::AreAllMembersReady(PlacementGroupId group) { return state_->chooser.AreAllMembersReady(group); }
 
-void PayloadClient::AvoidStore(NodeId store) { state_->health.AvoidForRewrites(store); }
+void PayloadClient::RecordStoreFills(std::span<const StoreFill> fills) {
+  for (const StoreFill& fill : fills) state_->health.RecordReport(fill);
+}
 
 Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data, PutOptions options) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Buffer> member_blocks, EncodeForMembers(object, std::move(data)));
@@ -104,7 +106,7 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
     if (member.fill != 0) state_->health.RecordFill(member.store, member.fill);
     if (result->status.ok()) continue;
     if (member.is_full) state_->health.RecordFailure(member.store, ErrorCode::kNoSpace);
-    if (member.is_full || member.is_unresponsive) AvoidStore(member.store);
+    if (member.is_full || member.is_unresponsive) state_->health.AvoidForRewrites(member.store);
   }
   co_return result->status;
 }

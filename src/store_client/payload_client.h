@@ -9,6 +9,7 @@
 #include "payload/range_reader.h"
 #include "rpc/schema/direct_path.h"
 #include "rpc/schema/store.h"
+#include "rpc/schema/store_fills.h"
 
 namespace rowan {
 
@@ -58,8 +59,8 @@ class PayloadClient : public RangeReader {
   Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
   // False if a put with `needs_all_fragments` into the group is expected to fail.
   bool AreAllMembersReady(PlacementGroupId group);
-  // Makes ChoosePlacement prefer groups without `store` for a while.
-  void AvoidStore(NodeId store);
+  // Makes ChoosePlacement prefer groups without the stores that are unwritable.
+  void RecordStoreFills(std::span<const StoreFill> fills);
   // Succeeds once a write quorum has made the object durable (I2); the last member continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
   Task<Status> PutObject(ObjectId object, BufferList data, PutOptions options = {});

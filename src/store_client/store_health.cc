@@ -43,6 +43,15 @@ void StoreHealth::AvoidForRewrites(NodeId store) {
   records_[store].avoided_until = context_.runtime.Now() + kAvoidanceDuration;
 }
 
+void StoreHealth::RecordReport(const StoreFill& fill) {
+  records_[fill.store].is_stalled = fill.IsStalled();
+  if (!fill.is_disk_unwritable) return;
+  AvoidForRewrites(fill.store);
+  // It takes no put, so its fill would be unknown, and its groups would seem the emptiest.
+  const double fraction = static_cast<double>(fill.used_bytes + 1) / static_cast<double>(fill.capacity_bytes + 1);
+  RecordFill(fill.store, static_cast<uint32_t>(std::min(fraction, 2.0) * 1e6));
+}
+
 bool StoreHealth::IsAvoided(NodeId store) {
   const TimePoint avoided_until = records_[store].avoided_until;
   return avoided_until != TimePoint() && context_.runtime.Now() < avoided_until;

@@ -31,6 +31,9 @@ class StoreHealth {
   // failure than IsFull and IsUsable remember it.
   void AvoidForRewrites(NodeId store);
   bool IsAvoided(NodeId store);
+  // What the catalog says of a store. A stalled disk counts as down for puts until the next call.
+  void RecordReport(const StoreFill& fill);
+  bool IsStalled(NodeId store) { return records_[store].is_stalled; }
   // True if a call has failed within the last timeout of a put, because the store was unreachable or stalled.
   bool HasFailedRecently(NodeId store);
 
@@ -48,6 +51,7 @@ class StoreHealth {
     bool is_suspect = false;
     bool is_being_compared = false;
     bool is_slow = false;
+    bool is_stalled = false;
     uint32_t fill = 0;
     TimePoint fill_time;
     TimePoint full_until;

@@ -13,6 +13,9 @@ struct StoreFill {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool is_disk_unwritable = false;  // As in NodeReport.
+
+  // Or failing: unwritable for another reason than its fill.
+  bool IsStalled() const { return is_disk_unwritable && used_bytes < capacity_bytes - capacity_bytes / 20; }
 };
 
 struct StoreFills {
