@@ -126,4 +126,13 @@ Result<TopologyChange> MakeInitialTopology(const CatalogOptions& options, uint64
   return change;
 }
 
+std::pair<std::string, size_t> FindLargestFailureDomain(const std::vector<NodeInfo>& nodes) {
+  std::pair<std::string, size_t> largest;
+  for (const NodeInfo& node : nodes) {
+    const size_t count = std::ranges::count(nodes, node.failure_domain, &NodeInfo::failure_domain);
+    if (count > largest.second) largest = {node.failure_domain, count};
+  }
+  return largest;
+}
+
 }  // namespace rowan

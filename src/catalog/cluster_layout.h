@@ -25,4 +25,7 @@ size_t CountFailureDomains(const std::vector<NodeInfo>& nodes, NodeKind kind);
 // `group_count` groups over one cell, with ids from `first_id` and the preferred leaders spread over the servers.
 std::vector<GroupInfo> MakeGroups(const std::vector<NodeInfo>& meta_servers, GroupId first_id, size_t group_count);
 
+// The failure domain that has the most of `nodes`, and their number.
+std::pair<std::string, size_t> FindLargestFailureDomain(const std::vector<NodeInfo>& nodes);
+
 }  // namespace rowan

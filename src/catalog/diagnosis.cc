@@ -4,6 +4,7 @@
 
 #include "base/quantities.h"
 #include "catalog/catalog_commands.h"
+#include "catalog/cluster_layout.h"
 #include "catalog/node_dependencies.h"
 #include "catalog/node_monitor.h"
 #include "catalog/placement.h"
@@ -38,6 +39,7 @@ class Diagnosis {
     CheckSites();
     for (const NodeStatus& node : status_.nodes) CheckNode(node);
     for (const GroupOverview& group : status_.groups) CheckGroup(group);
+    CheckCells();
     CheckPlacementGroups();
     CheckLinks(&NodeCheck::unreachable_nodes, "cannot reach");
     CheckLinks(&NodeCheck::lossy_nodes, "lost packets to");
@@ -62,21 +64,23 @@ class Diagnosis {
   }
   const NodeInfo& GetNode(NodeId id) const { return state_.topology.nodes.at(id); }
 
-  // The catalog does not know the serials of the nodes, but their peers report a revoked one (PeerDirectory).
-  bool IsRevoked(const NodeInfo& node) const {
-    const std::string prefix = fmt::format("{} at {} has the revoked certificate", node.name, node.address);
+  bool HasReportedProblem(std::string_view text) const {
     return std::ranges::any_of(observations_.checks, [&](const auto& entry) {
       return std::ranges::any_of(entry.second.report.problems,
-                                 [&](const std::string& problem) { return problem.find(prefix) != std::string::npos; });
+                                 [&](const std::string& problem) { return problem.find(text) != std::string::npos; });
     });
   }
 
   // It names `node remove` only if that would succeed.
   std::string GetAdviceForDownNode(const NodeInfo& node) const {
     const std::string& name = node.name;
-    if (IsRevoked(node)) {
+    // The catalog does not know the serials of the nodes, but their peers report a revoked one (PeerDirectory).
+    if (HasReportedProblem(fmt::format("{} at {} has the revoked certificate", name, node.address))) {
       return fmt::format("its certificate is revoked, so run `rowan node restore {}` for a new one, or remove it",
                          name);
+    }
+    if (node.kind == NodeKind::kStore && HasReportedProblem("is still refilling")) {
+      return "start it, because it may have the only copies of what another store is refilling";
     }
     if (!dependencies_.CheckRemoval(node.id).ok()) return "start it";
     const Result<TopologyChange> removal = PlanNodeStateChange(observed_topology_, name, NodeState::kRemoved);
@@ -197,6 +201,23 @@ class Diagnosis {
         AddProblem(kDegraded, "{} does not hear {}, which leads {}; check the network between them", member_name,
                    GetNode(leader).name, name);
       }
+    }
+  }
+
+  void CheckCells() {
+    std::map<uint32_t, std::vector<NodeInfo>> cells;
+    for (const NodeStatus& node : status_.nodes) {
+      if (node.info.kind == NodeKind::kMeta && node.info.state == NodeState::kActive) {
+        cells[node.info.cell].push_back(node.info);
+      }
+    }
+    for (const auto& [cell, servers] : cells) {
+      const auto [domain, count] = FindLargestFailureDomain(servers);
+      if (2 * count < servers.size()) continue;
+      AddProblem(kDegraded,
+                 "failure domain {} has {} of the {} meta servers of cell {}, so its loss would stop the cell; remove "
+                 "one of them",
+                 domain, count, servers.size(), cell);
     }
   }
 

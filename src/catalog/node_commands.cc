@@ -36,6 +36,15 @@ Result<std::vector<GroupInfo>> AddMetaServers(const Topology& topology, const st
     next_group_id = groups.back().id + 1;
     return groups;
   }
+  std::vector<NodeInfo> members = meta_servers;
+  for (const GroupMember& member : groups.front().members) members.push_back(topology.nodes.at(member.node));
+  // Exactly half is allowed for a replacement within its failure domain.
+  if (const auto [domain, count] = FindLargestFailureDomain(members);
+      2 * count > members.size() && topology.HasFeatureVersion(kFeatureVersion4)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "failure domain {} would have {} of the {} meta servers of cell {}; use distinct failure domains",
+                     domain, count, members.size(), cell);
+  }
   for (GroupInfo& group : groups) {
     for (const NodeInfo& server : meta_servers) group.members.push_back({server.id, server.address});
     if (group.members.size() > kMaxCellSize) {

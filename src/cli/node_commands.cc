@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
+#include "admin/object_checker.h"
 #include "catalog/catalog_commands.h"
 #include "catalog/names.h"
 #include "catalog/node_dependencies.h"
@@ -13,6 +14,7 @@
 #include "node/config_fields.h"
 #include "node/settings.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/load.h"
 
 namespace rowan {
 namespace {
@@ -195,6 +197,37 @@ Status CheckNotLastGateway(const Topology& topology, const NodeInfo& node) {
   return MakeError(ErrorCode::kBusy, "{} is the only running gateway; add or start another first", node.name);
 }
 
+// Zero if the node does not answer.
+Duration GetUptime(AdminClient& admin, const NodeInfo& node) {
+  const Result<LoadReport> report =
+      admin.runtime().Run(admin.connection().rpc_client->Call(node.address, GetLoadRequest{}, /*timeout=*/1s));
+  return report.ok() ? report->time - report->start_time : Duration::zero();
+}
+
+// A host whose gateways have all gone asks a site for the new ones. Without a site, it must have learned of another
+// gateway from `gateway` itself, which it asks every 30 s.
+void WaitUntilSuccessorIsKnown(AdminClient& admin, const NodeInfo& gateway) {
+  constexpr Duration kRefreshDuration = 35s;
+  constexpr Duration kMaxStartSkew = 500ms;
+  if (gateway.kind != NodeKind::kGateway || !gateway.is_live) return;
+  std::vector<NodeInfo> successors;
+  for (const auto& [id, node] : admin.topology().nodes) {
+    if (id == gateway.id || !node.is_live || node.state != NodeState::kActive) continue;
+    if (node.kind == NodeKind::kSite) return;
+    if (node.kind == NodeKind::kGateway) successors.push_back(node);
+  }
+  const Duration own_uptime = GetUptime(admin, gateway);
+  Duration max_uptime{};
+  for (const NodeInfo& successor : successors) {
+    max_uptime = std::max(max_uptime, GetUptime(admin, successor));
+    // Hosts that know `gateway` also know one that has run for as long.
+    if (max_uptime >= std::min(kRefreshDuration, own_uptime - kMaxStartSkew)) return;
+  }
+  ProgressLine progress;
+  progress.Update("Waiting until the hosts know another gateway");
+  admin.runtime().Run(admin.runtime().Sleep(kRefreshDuration - max_uptime));
+}
+
 struct DrainArguments {
   std::string name;
   bool skips_wait = false;
@@ -206,6 +239,7 @@ struct DrainArguments {
 };
 
 Status WaitUntilDrained(AdminClient& admin, const NodeInfo& node) {
+  WaitUntilSuccessorIsKnown(admin, node);
   for (ProgressLine progress;; admin.runtime().Run(admin.runtime().Sleep(200ms))) {
     ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin.CallCatalog(GetClusterStatusRequest{}));
     const size_t group_count = NodeDependencies(status).CountDependentGroups(node.id);
@@ -229,10 +263,12 @@ Status RunDrain(const GlobalOptions& options, const DrainArguments& arguments) {
 struct RemoveArguments {
   std::string name;
   bool is_confirmed = false;
+  bool is_forced = false;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", name, "The node; a running store must be drained first");
     command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+    command.AddFlag("--force", is_forced, "Remove a lost store although it may have the only copies of objects");
   }
 };
 
@@ -254,9 +290,35 @@ Status WaitUntilFailureIsRecorded(AdminClient& admin, const NodeInfo& store) {
   return {};
 }
 
-// The catalog checks the same, unless it runs version 0.3. A running meta server then leaves its groups before it
-// stops, so that they tolerate a failure throughout.
-Status PrepareRemoval(AdminClient& admin, const NodeInfo& node) {
+// A peer that runs need not have the data: it may be refilling a new disk. So unless all other stores are healthy,
+// every object must be readable without `store`, which is down.
+Status CheckObjectsAreReadable(AdminClient& admin, const ClusterStatus& status, const NodeInfo& store) {
+  if (std::ranges::all_of(status.nodes, [&](const NodeStatus& node) {
+        return node.info.kind != NodeKind::kStore || !node.info.is_live || node.report.problems.empty();
+      })) {
+    return {};
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, admin.CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  ObjectChecker checker(admin, /*verifies_checksums=*/false);
+  ProgressLine progress;
+  for (const VolumeOverview& volume : volumes) {
+    const Result<VolumeCheckReport> report = checker.CheckVolume(volume.info, [&](const VolumeCheckReport& partial) {
+      progress.Update(fmt::format("Checking {}: {} objects", volume.info.name, partial.object_count));
+    });
+    if (report.ok() && report->unreachable_object_count == 0) continue;
+    return MakeError(
+        ErrorCode::kBusy,
+        "{} may have the only copies of objects of volume {:?} ({}); start it, or pass --force if its data is lost",
+        store.name, volume.info.name,
+        report.ok() ? fmt::format("{} are unreachable", report->unreachable_object_count) : report.status().ToString());
+  }
+  return {};
+}
+
+// The catalog also checks the dependencies, unless it runs version 0.3. A running meta server then leaves its groups
+// before it stops, so that they tolerate a failure throughout.
+Status PrepareRemoval(AdminClient& admin, const NodeInfo& node, bool is_forced) {
+  WaitUntilSuccessorIsKnown(admin, node);
   if (node.kind != NodeKind::kMeta && node.kind != NodeKind::kStore) return {};
   const bool is_meta = node.kind == NodeKind::kMeta;
   if (!is_meta) ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(admin, node));
@@ -267,7 +329,9 @@ Status PrepareRemoval(AdminClient& admin, const NodeInfo& node) {
   if (!change.removed_groups.empty()) return {};
   ROWAN_RETURN_IF_ERROR(NodeDependencies(status).CheckRemoval(node.id));
   const auto is_running = [&](const NodeStatus& other) { return other.info.id == node.id && other.info.is_live; };
-  if (!is_meta || std::ranges::none_of(status.nodes, is_running)) return {};
+  const bool is_down = std::ranges::none_of(status.nodes, is_running);
+  if (!is_meta && is_down && !is_forced) return CheckObjectsAreReadable(admin, status, node);
+  if (!is_meta || is_down) return {};
   ROWAN_RETURN_IF_ERROR(admin.CallCatalog(DrainNodeRequest{admin.CreateRequestId(), node.name}));
   return WaitUntilDrained(admin, node);
 }
@@ -279,7 +343,7 @@ Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const auto directory,
                          ClusterDirectory::FromConfigPath(options.config_path, admin->connection().config.cluster_id));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(PrepareRemoval(*admin, node));
+  ROWAN_RETURN_IF_ERROR(PrepareRemoval(*admin, node, arguments.is_forced));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RemoveNodeRequest{admin->CreateRequestId(), node.name}));
   // A cell that has never started is removed as a whole.
   const Result<TopologyChange> change = PlanNodeStateChange(admin->topology(), node.name, NodeState::kRemoved);

@@ -21,6 +21,8 @@ constexpr Duration kShortGracePeriod = 500ms;
 constexpr Duration kMaxScanDuration = 50ms;
 // From here on some stores refuse writes.
 constexpr double kFullStoreFill = 0.98;
+constexpr Duration kMaxPublishDelay = 2s;
+constexpr uint64_t kMinPublishGarbageBytes = 4 * kMiB;
 constexpr size_t kMaxPagesPerStep = 256;
 constexpr size_t kMaxPackedBytes = kMiB;
 
@@ -107,13 +109,34 @@ void Compactor::SetBehind(bool is_behind) {
   shard_count += is_behind ? 1 : 0;
 }
 
+bool Compactor::DelaysPublish(VolumeId volume, LogIndex attempt) {
+  const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
+  if (!summary.ok() || summary->stored_bytes <
+                           summary->referenced_bytes + std::max(summary->stored_bytes / 8, kMinPublishGarbageBytes)) {
+    return false;
+  }
+  auto& [last_attempt, request_time] = publish_requests_[volume];
+  if (last_attempt < attempt) {
+    last_attempt = attempt;
+    request_time = context_.runtime.Now();
+    is_pass_requested_ = true;
+    pass_requested_.NotifyAll();
+  }
+  return completed_pass_start_time_ < request_time && context_.runtime.Now() < request_time + kMaxPublishDelay;
+}
+
 Task<> Compactor::Run() {
   Runtime& runtime = context_.runtime;
   for (TimePoint regular_time = runtime.Now() + options_.compaction_interval;;) {
-    co_await runtime.Sleep(std::min(kMinPassInterval, options_.compaction_interval));
-    const bool is_regular = runtime.Now() >= regular_time;
+    if (!is_pass_requested_) {
+      co_await WaitUntil(runtime, pass_requested_,
+                         runtime.Now() + std::min(kMinPassInterval, options_.compaction_interval));
+    }
+    const TimePoint start_time = runtime.Now();
+    const bool is_regular = std::exchange(is_pass_requested_, false) || start_time >= regular_time;
     if (!is_regular && pacer_.store_fill() <= kLazyStoreFill) continue;
     const Status status = co_await RunPeriodicPass(is_regular);
+    if (is_regular) completed_pass_start_time_ = start_time;
     // A write that waits for space asks only its own shard.
     if (is_regular && pacer_.store_fill() >= kFullStoreFill) std::ignore = co_await collector_.PurgeDeletedSnapshots();
     if (!status.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), status);

@@ -18,6 +18,9 @@ class Compactor {
 
   // Continues the current pass for a bounded time. GarbageReport::has_more_work is false when the pass has ended.
   Task<Result<GarbageReport>> Compact(CompactionMode mode);
+  // A release keeps whole objects, so a volume with much garbage gets a regular pass first. Returns true while the
+  // publish `attempt` should wait for that, which is for a bounded time.
+  bool DelaysPublish(VolumeId volume, LogIndex attempt);
   // Counts only periodic passes.
   bool HasRelocatedSince(TimePoint time) const { return pacer_.HasRelocatedSince(time); }
   // As CompactionPacer::IsBehind.
@@ -58,6 +61,11 @@ class Compactor {
   CompactionPacer pacer_;
   WaitQueue fills_refreshed_;
   bool is_behind_ = false;
+  // When each volume's last publish attempt asked for a pass.
+  std::map<VolumeId, std::pair<LogIndex, TimePoint>> publish_requests_;
+  bool is_pass_requested_ = false;
+  WaitQueue pass_requested_;
+  std::optional<TimePoint> completed_pass_start_time_;  // Of the last regular pass.
   Semaphore step_permits_{CompactionPacer::kMaxConcurrentStepCount};
   TaskGroup prompt_deletion_;
   TaskGroup tasks_;

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kAuditInterval = 30s;
 constexpr size_t kSampleSize = 4096;
+// An audit takes further samples until it has seen the whole shard: at least this many, and more while time remains.
+constexpr size_t kMinSampleCount = 8;
+constexpr Duration kMaxSamplingDuration = 600ms;
 constexpr size_t kMaxSuspectCount = 4096;
 constexpr Duration kStoreSilenceTimeout = 500ms;
 // Lets the last copy of a recent write arrive.
@@ -50,13 +53,38 @@ Task<> ObjectAuditor::Audit() {
   if (!context_.cluster.HasCatalogContact()) co_return;
   std::map<ObjectId, ObjectUsage> objects = std::exchange(added_suspects_, {});
   for (const Inspection& suspect : suspects_) objects[suspect.usage.object] = suspect.usage;
-  for (const ObjectUsage& usage : co_await ListNextObjects()) objects[usage.object] = usage;
+  for (const ObjectUsage& usage : co_await FindNextSuspects()) objects[usage.object] = usage;
   std::vector<Inspection> sample;
   sample.reserve(objects.size());
   for (const auto& [id, usage] : objects) sample.push_back({usage});
   if (!(co_await InspectSample(sample)).ok()) co_return;
   std::ranges::partition(sample, std::not_fn(&Inspection::IsReadable));
   suspects_.assign(sample.begin(), sample.begin() + std::min<ptrdiff_t>(std::ssize(sample), kMaxSuspectCount));
+}
+
+Task<std::vector<ObjectUsage>> ObjectAuditor::FindNextSuspects() {
+  ObjectInspector inspector(context_.rpc_client, /*verifies_checksums=*/false, kStoreSilenceTimeout);
+  const TimePoint deadline = context_.runtime.Now() + kMaxSamplingDuration;
+  std::vector<ObjectUsage> suspects;
+  std::optional<ObjectId> first_object;
+  bool has_wrapped = false;
+  for (size_t count = 0; !has_wrapped && suspects.size() < kMaxSuspectCount &&
+                         (count < kMinSampleCount || context_.runtime.Now() < deadline);
+       ++count) {
+    const bool begins_volume = !cursor_.after;
+    std::vector<Inspection> sample;
+    for (const ObjectUsage& usage : co_await ListNextObjects()) {
+      has_wrapped |= usage.object == first_object;
+      if (!first_object) first_object = usage.object;
+      sample.push_back({usage});
+    }
+    has_wrapped |= begins_volume && sample.size() < kSampleSize;
+    co_await inspector.InspectObjects(context_.cluster.topology(), sample);
+    for (const Inspection& inspection : sample) {
+      if (inspection.IsSuspect()) suspects.push_back(inspection.usage);
+    }
+  }
+  co_return suspects;
 }
 
 // Leaves the objects that were suspect twice, and are still referenced afterwards.

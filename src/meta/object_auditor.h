@@ -1,6 +1,6 @@
 // Finds referenced objects that the stores have lost, which no store can know by itself. A shard's leader
-// inspects a page of its objects at a time, together with those that were suspect before. So a small shard is checked
-// whole, and in a large one the loss of a placement group shows in the sample. Only `rowan fsck` checks everything.
+// inspects its objects for a bounded time, together with those that were suspect before. So a small shard is checked
+// whole, and in a large one the loss of a placement group shows in the samples. Only `rowan fsck` checks everything.
 #pragma once
 
 #include <vector>
@@ -24,6 +24,7 @@ class ObjectAuditor {
 
  private:
   Task<> Audit();
+  Task<std::vector<ObjectUsage>> FindNextSuspects();
   Task<Status> InspectSample(std::vector<Inspection>& sample);
   // Continues from the cursor, and visits each volume at most once.
   Task<std::vector<ObjectUsage>> ListNextObjects();

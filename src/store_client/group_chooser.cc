@@ -81,7 +81,7 @@ GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
   for (const NodeId store : group.stores) {
     if (health_.IsFull(store)) {
       ++full_count;
-    } else if (health_.IsUsable(store) && !health_.IsFarBehind(store) && !health_.IsStalled(store)) {
+    } else if (health_.IsReadyForPuts(store)) {
       ++ready_count;
     }
   }

@@ -95,6 +95,11 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
   if (stores.empty()) {
     co_return MakeError(ErrorCode::kUnavailable, "no store of object {} is available", request.target);
   }
+  StoreList connected_stores;
+  std::ranges::copy_if(stores, std::back_inserter(connected_stores), [&](NodeId executor) {
+    return std::ranges::none_of(members, [&](NodeId member) { return state_->health.HasLinkFailed(executor, member); });
+  });
+  if (!connected_stores.empty()) stores = std::move(connected_stores);
   const NodeId store = stores[request.target.sequence % stores.size()];
   // The store queues the request, reads and puts.
   const Result<RewriteRangesResponse> result =
@@ -106,7 +111,8 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
     if (member.fill != 0) state_->health.RecordFill(member.store, member.fill);
     if (result->status.ok()) continue;
     if (member.is_full) state_->health.RecordFailure(member.store, ErrorCode::kNoSpace);
-    if (member.is_full || member.is_unresponsive) state_->health.AvoidForRewrites(member.store);
+    if (member.is_full) state_->health.AvoidForRewrites(member.store);
+    if (member.is_unresponsive) state_->health.RecordLinkFailure(store, member.store);
   }
   co_return result->status;
 }

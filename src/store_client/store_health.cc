@@ -11,6 +11,7 @@ constexpr Duration kFullStoreRetryDelay = 500ms;
 constexpr Duration kMaxFillAge = 5s;
 // Longer than the interval of compaction passes.
 constexpr Duration kAvoidanceDuration = 15s;
+constexpr Duration kLinkFailureDuration = 1min;
 // A store that runs in short bursts answers one probe, but is late with the next.
 constexpr Duration kConfirmationDelay = 40ms;
 constexpr Duration kComparisonInterval = 1s;
@@ -43,7 +44,29 @@ void StoreHealth::AvoidForRewrites(NodeId store) {
   records_[store].avoided_until = context_.runtime.Now() + kAvoidanceDuration;
 }
 
+bool StoreHealth::IsReadyForPuts(NodeId store) {
+  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
+  const Record& record = records_[store];
+  return node != nullptr && node->is_live && (record.is_reported || !record.is_suspect) && !record.is_slow &&
+         !record.is_stalled && !IsFarBehind(store);
+}
+
+void StoreHealth::RecordLinkFailure(NodeId executor, NodeId member) {
+  const TimePoint now = context_.runtime.Now();
+  std::map<NodeId, TimePoint>& times = records_[member].link_failure_times;
+  times[executor] = now;
+  std::erase_if(times, [&](const auto& entry) { return entry.second + kLinkFailureDuration <= now; });
+  if (times.size() > 1) AvoidForRewrites(member);
+}
+
+bool StoreHealth::HasLinkFailed(NodeId executor, NodeId member) {
+  const std::map<NodeId, TimePoint>& times = records_[member].link_failure_times;
+  const auto found = times.find(executor);
+  return found != times.end() && context_.runtime.Now() < found->second + kLinkFailureDuration;
+}
+
 void StoreHealth::RecordReport(const StoreFill& fill) {
+  records_[fill.store].is_reported = true;
   records_[fill.store].is_stalled = fill.IsStalled();
   if (!fill.is_disk_unwritable) return;
   AvoidForRewrites(fill.store);

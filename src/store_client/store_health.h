@@ -33,7 +33,11 @@ class StoreHealth {
   bool IsAvoided(NodeId store);
   // What the catalog says of a store. A stalled disk counts as down for puts until the next call.
   void RecordReport(const StoreFill& fill);
-  bool IsStalled(NodeId store) { return records_[store].is_stalled; }
+  // A client that gets such reports has stores make its puts, so a failure of its own link does not count.
+  bool IsReadyForPuts(NodeId store);
+  // `executor` has failed to put to `member`. If another has too, the member is at fault, and otherwise their link.
+  void RecordLinkFailure(NodeId executor, NodeId member);
+  bool HasLinkFailed(NodeId executor, NodeId member);
   // True if a call has failed within the last timeout of a put, because the store was unreachable or stalled.
   bool HasFailedRecently(NodeId store);
 
@@ -52,6 +56,8 @@ class StoreHealth {
     bool is_being_compared = false;
     bool is_slow = false;
     bool is_stalled = false;
+    bool is_reported = false;
+    std::map<NodeId, TimePoint> link_failure_times;  // By executor.
     uint32_t fill = 0;
     TimePoint fill_time;
     TimePoint full_until;

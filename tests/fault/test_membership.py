@@ -155,3 +155,31 @@ def test_shard_recovers_after_the_removal_of_a_gateway_that_was_lost_with_a_meta
     cluster.start_node("meta-2")
     wait_until(lambda: cluster.run("node", "remove", "gateway-0", check=False).returncode == 0, "gateway-0 is removed")
     assert export_content(cluster) == b"saved"
+
+
+def test_stopped_store_is_not_removed_while_a_peer_refills_from_it(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    cluster.run("volume", "create", "files")
+    cluster.kill_nodes("store-2")
+    import_content(cluster, b"saved")
+    cluster.kill_nodes("store-0", "store-1")
+    cluster.wipe_node("store-1")
+    cluster.start_node("store-1")
+    cluster.start_node("store-2")
+    cluster.run("node", "add", "store")
+    wait_until(lambda: "store-1: is still refilling" in (status := cluster.run("status").stdout)
+               and "is starting" not in status and status.count("; start it") == 1, "only store-0 is down")
+    assert "rowan node remove store-0" not in cluster.run("status").stdout
+    with pytest.raises(CommandError, match="may have the only copies of objects of volume"):
+        cluster.run("node", "remove", "store-0")
+    cluster.run("node", "remove", "store-0", "--force")
+
+
+def test_meta_servers_of_a_cell_stay_in_distinct_failure_domains(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    with pytest.raises(CommandError, match="would have 3 of the 5 meta servers"):
+        cluster.run("node", "add", "meta", "meta-3", "meta-4", "--failure-domain", "meta-0")
+    cluster.run("node", "add", "meta", "meta-3", "--failure-domain", "meta-0")
+    assert "failure domain meta-0 has 2 of the 4 meta servers" in cluster.run("status").stdout
+    cluster.run("node", "drain", "meta-0")
+    cluster.wait_until_healthy()

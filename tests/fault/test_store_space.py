@@ -9,8 +9,8 @@ import time
 import pytest
 
 from harness import CommandError, wait_until
-from workload import (MIB, TIMEOUT, clear_caches, destroy_nodes, generate_data, get_status, wait_until_consistent,
-                      write_files)
+from workload import (MIB, TIMEOUT, clear_caches, destroy_nodes, generate_data, get_status,
+                      wait_until_consistent, write_files)
 
 # A slice is merged in the second regular pass of compaction after its last change.
 MERGE_DELAY_SECONDS = 23
@@ -173,3 +173,36 @@ def test_fsck_fails_if_a_volume_with_lost_objects_moves(create_mounted_cluster):
     time.sleep(0.7)
     cluster.run("volume", "move", "files", "shard-2" if source != "shard-2" else "shard-3")
     assert fsck.wait(TIMEOUT) == 1
+
+
+def test_full_stores_purge_deleted_snapshots(create_mounted_cluster):
+    cluster, directory = create_mounted_cluster(3, "100M")
+    files = write_files(directory, 55)
+    cluster.run("snapshot", "create", "files", "monday")
+    for name in files:
+        os.truncate(directory / name, 0)
+    cluster.run("snapshot", "delete", "files", "monday")
+    write_files(directory, 55, seed="new")
+
+
+def test_release_does_not_keep_the_garbage_that_preceded_it(create_mounted_cluster):
+    cluster, directory = create_mounted_cluster(3, "200M")
+    cluster.run("node", "add", "site")
+    for name in write_files(directory, 20):
+        os.truncate(directory / name, 64 << 10)
+    cluster.run("release", "publish", "files")
+    wait_until(lambda: 0 < get_status(cluster)["used_bytes"] < 3 * 10 * MIB, "the garbage is gone", 30)
+
+
+@pytest.mark.xfail(reason="store-4: a snapshot keeps a file that was removed just before it", raises=AssertionError,
+                   strict=False)
+def test_snapshot_does_not_keep_a_removed_file(create_mounted_cluster):
+    cluster, directory = create_mounted_cluster(3, "200M")
+    write_files(directory, 1, 20 * MIB)
+    (directory / "file-0").unlink()
+    cluster.run("snapshot", "create", "files", "empty")
+    cluster.clients[0].stop()
+    cluster.run("gc")
+    # The stores report their usage with the next heartbeat.
+    time.sleep(3)
+    assert get_status(cluster)["used_bytes"] < 20 * MIB

@@ -148,6 +148,32 @@ TEST_F(NodeFailureTest, TwoOfThreeMetaServersWithGoodDisksRecoverUnaided) {
   EXPECT_THAT(Run(client.WritePattern(file, kRange, 3)), IsOk());
 }
 
+TEST_F(NodeFailureTest, OneCheckFindsALostObjectAmongSeveralSamples) {
+  StartCluster({.store_count = 3});
+  SimulatedClient& client = MountVolume();
+  const InodeId file = *Run(client.CreateFile("sparse"));
+  // Each write is one object, and the holes keep compaction from merging them.
+  for (uint64_t index = 0; index < 13'000; ++index) {
+    ASSERT_THAT(Run(client.WritePattern(file, {index * 8 * kKiB, 16}, 1)), IsOk());
+  }
+  const std::vector<std::string> stores = cluster_->ListNodes(NodeKind::kStore);
+  for (const std::string& name : stores) {
+    GetHost(name).Kill();
+    GetHost(name).SaveDiskImage();
+    cluster_->StartNode(name);
+    ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+  }
+  CreateWrittenFile(client, "frame");
+  for (const std::string& name : stores) GetHost(name).Kill();
+  for (const std::string& name : stores) {
+    GetHost(name).RestoreDiskImage();
+    cluster_->StartNode(name);
+  }
+  cluster_->RunFor(3s);
+  EXPECT_THAT(Run(cluster_->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}))->problems,
+              testing::Contains(testing::HasSubstr("are lost")));
+}
+
 TEST_F(NodeFailureTest, DrainingMetaServerVotesAfterARestart) {
   StartCluster();
   SimulatedClient& client = MountVolume();

@@ -131,8 +131,13 @@ std::vector<VolumeId> ShardQueries::ListVolumes() {
 
 Result<VolumeSummary> ShardQueries::GetVolumeSummary(VolumeId id) {
   ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, shard_.FindVolume(id));
-  return VolumeSummary{volume->GetVisibleVersion(), volume->header.hold, volume->header.unlinked_inode_count > 0,
-                       volume->header.deleted_snapshot_count > 0, volume->header.last_move_id};
+  return VolumeSummary{volume->GetVisibleVersion(),
+                       volume->header.hold,
+                       volume->header.unlinked_inode_count > 0,
+                       volume->header.deleted_snapshot_count > 0,
+                       volume->header.last_move_id,
+                       volume->header.map.objects.stored_bytes,
+                       volume->header.map.objects.referenced_bytes};
 }
 
 Result<AuditPage> ShardQueries::ListAuditRecords(const ListAuditRecordsRequest& request) {

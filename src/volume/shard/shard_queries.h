@@ -27,6 +27,9 @@ struct VolumeSummary {
   bool has_unlinked_inodes = false;
   bool has_deleted_snapshots = false;
   LogIndex last_move_id;  // Of the move that brought the volume to this shard, if any.
+  // Of its objects. Shared extents count once for each reference.
+  uint64_t stored_bytes = 0;
+  uint64_t referenced_bytes = 0;
 };
 
 // A write lease or a lock delegation.

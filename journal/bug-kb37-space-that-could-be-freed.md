@@ -1,0 +1,10 @@
+# Writes failed while deleted snapshots or releases held garbage
+
+- **Found by:** an earlier review; an independent model-run test of the known issues reproduced it.
+- **Symptom:** ENOSPC on stores that held only a deleted snapshot, or releases of files that had just been truncated.
+- **Cause:** A deleted snapshot was purged only after a day, and a release keeps whole objects.
+- **Fix:** A shard purges deleted snapshots, the oldest first, when a write would otherwise fail or the stores are 98%
+  full. A publish of a volume with over an eighth of garbage first waits up to 2 s for a pass of compaction. What that
+  pass does not finish stays with the release; freeing it would need forwards of ranges.
+- **Cost:** A deleted snapshot may not be restorable after the stores were full. Such a publish takes up to 2 s longer.
+- **Test:** `test_full_stores_purge_deleted_snapshots`, `test_release_does_not_keep_the_garbage_that_preceded_it`
