@@ -115,7 +115,8 @@ Task<Status> GarbageCollector::FreeInodes(VolumeId volume) {
     const auto test_unlinked = [=](ShardState& state) {
       const Result<Answer> answer =
           state.queries().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}}).answer;
-      return answer.ok() && std::get<Attributes>(*answer).link_count == 0;
+      // After an error the inode stays in the list, which would otherwise let it be freed.
+      return !answer.ok() || std::get<Attributes>(*answer).link_count == 0;
     };
     ROWAN_CO_ASSIGN_OR_RETURN(const bool is_unlinked, co_await shard_.RunScan(test_unlinked));
     if (is_unlinked) {

@@ -489,6 +489,9 @@ Task<Result<RecallState>> ShardService::HandleRecall(const PeerIdentity& /*peer*
 
 Task<Result<Duration>> ShardService::HandleDrain(const PeerIdentity& /*peer*/, DrainVolumeRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  if (request.duration > Duration::zero() && leadership_->compactor.DelaysPublish(request.volume, request.attempt)) {
+    co_return MakeError(ErrorCode::kConflict, "it is being compacted first");
+  }
   co_return leadership_->drains.HandleRequest(request);
 }
 

@@ -191,7 +191,7 @@ def test_stores_are_full(create_small_cluster):
         runbook.run("rowan volume purge NAME", NAME=deleted["name"])
 
         def has_space():
-            runbook.run("rowan gc", check=False)
+            runbook.run("rowan gc", "--purge-deleted-snapshots", check=False)
             return cluster.run_json("status")["available_bytes"] >= 40 * MIB
 
         wait_until(has_space, "the space is free", TIMEOUT)
