@@ -1,5 +1,7 @@
 #include <absl/strings/str_split.h>
 
+#include <deque>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
@@ -12,6 +14,8 @@
 
 namespace rowan {
 namespace {
+
+constexpr size_t kMaxSearchedEntryCount = 1'000'000;
 
 struct UnfinishedArguments {
   VolumeReference reference;
@@ -39,6 +43,45 @@ std::string_view GetCauseName(UnfinishedCause cause) {
   return "unknown";
 }
 
+// Replaces each value of `paths` with a path of its inode, if a bounded search of the tree finds one.
+Task<> SearchLinks(ViewReader& reader, std::map<InodeId, std::string>& paths) {
+  std::deque<std::pair<InodeId, std::string>> directories{{kRootInode, ""}};
+  size_t missing_count = paths.size();
+  for (size_t entry_count = 0; !directories.empty(); directories.pop_front()) {
+    for (ReadDirectoryQuery query{directories.front().first};;) {
+      if (missing_count == 0 || entry_count > kMaxSearchedEntryCount) co_return;
+      const Result<DirectoryPage> page = co_await reader.RunQuery(query);
+      if (!page.ok()) break;
+      for (const DirectoryEntry& entry : page->entries) {
+        const std::string path = directories.front().second + "/" + entry.name;
+        if (S_ISDIR(entry.attributes.mode)) directories.emplace_back(entry.attributes.inode, path);
+        const auto found = paths.find(entry.attributes.inode);
+        if (found == paths.end() || found->second.starts_with('/')) continue;
+        found->second = path;
+        --missing_count;
+      }
+      entry_count += page->entries.size();
+      if (page->is_last || page->entries.empty()) break;
+      query.after_cookie = page->entries.back().cookie;
+    }
+  }
+}
+
+// A mark has the newest link of its file, which may have been removed, or replaced with another file.
+Task<> CorrectPaths(ViewReader& reader, std::vector<UnfinishedFile>& files) {
+  std::map<InodeId, std::string> paths;
+  for (const UnfinishedFile& file : files) {
+    if (!file.inode) continue;
+    const Result<Attributes> found = co_await reader.ResolvePath(file.path);
+    const bool is_stale = found.ok() ? found->inode != file.inode : found.code() == ErrorCode::kNotFound;
+    if (is_stale || !file.path.starts_with('/')) paths[file.inode] = fmt::format("inode:{}", file.inode.value());
+  }
+  co_await SearchLinks(reader, paths);
+  for (UnfinishedFile& file : files) {
+    if (const auto found = paths.find(file.inode); found != paths.end()) file.path = found->second;
+  }
+}
+
 Task<Result<std::vector<UnfinishedFile>>> ListAllUnfinished(ViewReader& reader) {
   std::vector<UnfinishedFile> files;
   ListUnfinishedQuery query;
@@ -47,10 +90,11 @@ Task<Result<std::vector<UnfinishedFile>>> ListAllUnfinished(ViewReader& reader) 
     std::ranges::move(page.files, std::back_inserter(files));
     query.cursor = std::move(page.next_cursor);
   } while (!query.cursor.empty());
+  co_await CorrectPaths(reader, files);
   co_return files;
 }
 
-// The files and imports among `files` that `path` names. It may be any link of a file.
+// The files and imports among `files` that `path` names. It may be any link of a file, or "inode:NUMBER".
 Result<std::vector<UnfinishedFile>> SelectByPath(AdminClient& admin, ViewReader& reader,
                                                  std::vector<UnfinishedFile> files, const std::string& path) {
   std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
@@ -58,7 +102,8 @@ Result<std::vector<UnfinishedFile>> SelectByPath(AdminClient& admin, ViewReader&
   const std::string absolute_path = fmt::format("/{}", fmt::join(names, "/"));
   const Result<Attributes> found = admin.runtime().Run(reader.ResolvePath(absolute_path));
   std::erase_if(files, [&](const UnfinishedFile& file) {
-    return file.path != absolute_path && !(found.ok() && file.inode == found->inode);
+    if (!file.inode) return file.path != absolute_path;
+    return found.ok() ? file.inode != found->inode : path != fmt::format("inode:{}", file.inode.value());
   });
   if (!files.empty()) return files;
   if (found.ok()) return MakeError(ErrorCode::kNotFound, "{:?} is not unfinished", path);

@@ -71,6 +71,23 @@ def test_files_of_killed_writers_are_not_released(assets_cluster, options):
     assert [(released / name).read_bytes() for name in ("write", "duplicate")] == [b"whole", b"NEWold"]
 
 
+def test_replaced_link_of_an_unfinished_file_is_neither_listed_nor_accepted(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    (root / "versions").mkdir()
+    writer = start_writer(root / "versions/half")
+    writer.kill()
+    writer.wait()
+    wait_for_causes(assets_cluster, {"/versions/half": "writer-killed"})
+    os.link(root / "versions/half", root / "latest")
+    (root / "temporary").write_text("whole")
+    (root / "temporary").rename(root / "latest")
+    assert assets_cluster.run("volume", "unfinished", "assets", "--accept", "latest", check=False).returncode == 1
+    wait_for_causes(assets_cluster, {"/versions/half": "writer-killed"})
+    label = f"inode:{(root / 'versions/half').stat().st_ino}"
+    assert f'"{label}"' in get_publish_error(assets_cluster)
+    assert assets_cluster.run_json("volume", "unfinished", "assets", "--accept", label) == []
+
+
 def test_status_names_the_file_that_would_block_the_next_publish(assets_cluster):
     root = assets_cluster.mount("assets").path
     assets_cluster.run("release", "publish", "assets")

@@ -61,7 +61,7 @@ bool MayChangeSnapshot(const SetSnapshotDeletedCommand& command, const NamedSnap
 void SaveUnfinishedList(LiveVolume& volume, FeatureVersion feature_version) {
   Cached<UnfinishedList>& list = volume.map.Load<UnfinishedList>(InodeId());
   if (feature_version < kFeatureVersion2 && !list.exists()) return;
-  std::vector<UnfinishedFile> files = ListUnfinished(volume, {}).files;
+  std::vector<UnfinishedFile> files = ListUnfinishedWithRecordedPaths(volume, {}).files;
   if (files == list->files) return;
   list->files = std::move(files);
   list->files.empty() ? volume.map.Delete(list) : volume.map.Save(list);

@@ -264,7 +264,7 @@ bool IsImporting(LiveVolume& volume, SessionId session) {
       [&](const StoredPair& row) { return DecodeStored<ImportMark>(volume.store(), row.value).session == session; });
 }
 
-UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
+UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnfinishedQuery& query) {
   if (volume.header.backup.visible_snapshot) {
     return std::get<UnfinishedPage>(*volume.GetVisibleReader().AnswerQuery(query));
   }
@@ -286,6 +286,18 @@ UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& que
       if (file.inode) file.path = BuildPath(volume, file.inode);
       page.files.push_back(std::move(file));
     }
+  }
+  return page;
+}
+
+UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
+  UnfinishedPage page = ListUnfinishedWithRecordedPaths(volume, query);
+  if (volume.header.backup.visible_snapshot) return page;
+  for (UnfinishedFile& file : page.files) {
+    if (!file.inode) continue;
+    const Inode& inode = volume.map.Load<Inode>(file.inode).value;
+    const Cached<Entry>& entry = volume.map.Load<Entry>(inode.parent, ComputeCookie(inode.parent, inode.name));
+    if (!entry.exists() || entry.value.inode != file.inode) file.path = fmt::format("inode:{}", file.inode.value());
   }
   return page;
 }

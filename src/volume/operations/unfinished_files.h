@@ -40,6 +40,9 @@ bool RecordLeaseOutcome(const OperationContext& context, Inode& file, const Retu
 // kIoError if `file` lacks, or may lack, changes that were acknowledged to a writer. A new name would publish it.
 Status CheckMayGetNewName(const OperationContext& context, const Inode& file);
 // Examines a bounded number of marks.
+UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnfinishedQuery& query);
+// The same, for answers and not for stored records: if the recorded link of a file is gone, its path is
+// "inode:NUMBER", because that link may now name another file.
 UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query);
 // kBusy, with a path and a host, if a file or import is unfinished.
 Status CheckAllFinished(LiveVolume& volume);
