@@ -439,19 +439,21 @@ def test_stat_shows_other_hosts_changes_while_a_truncation_waits(create_cluster,
     local.write_bytes(b"x" * 100)
     with ThreadPoolExecutor(1) as executor, open(remote, "ab", 0) as file:
         file.write(b"y")
-        thread = Path(f"/proc/self/task/{executor.submit(threading.get_native_id).result()}")
         # The publish waits for the open file, and meanwhile defers the changes of other writers.
         publish = cluster.spawn("release", "publish", "shots", "--file-timeout", 60)
 
-        def start_deferred_truncation():
-            truncation = executor.submit(os.truncate, local, os.fstat(file.fileno()).st_size)
-            time.sleep(0.3)
-            return not truncation.done() and is_waiting_for_mount(thread)
+        def check_sizes_during_truncation():
+            truncation = executor.submit(os.truncate, local, os.fstat(file.fileno()).st_size + 5000)
+            sizes = []
+            for _ in range(10):
+                time.sleep(0.1)
+                file.write(b"y")
+                sizes.append((local.stat().st_size, os.fstat(file.fileno()).st_size))
+            has_waited = not truncation.done()
+            assert not has_waited or all(size == expected_size for size, expected_size in sizes), sizes
+            return has_waited
 
-        wait_until(start_deferred_truncation, "a truncation waits")
-        for size in range(102, 107):
-            file.write(b"y")
-            assert local.stat().st_size in (size, os.fstat(file.fileno()).st_size)
+        wait_until(check_sizes_during_truncation, "a truncation waits")
     publish.wait()
 
 
