@@ -65,10 +65,14 @@ Task<> DirectoryCache::Fetch(std::shared_ptr<ViewReader> reader, InodeId directo
 
 Task<Result<Attributes>> DirectoryCache::Lookup(std::shared_ptr<ViewReader> reader, InodeId directory,
                                                 std::string name) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto listing, co_await GetListing(reader, directory, kPrefetchedDescendantCount));
-  const auto found = listing->attributes_by_name.find(name);
-  if (found != listing->attributes_by_name.end()) co_return *found->second;
-  if (listing->page.is_last) co_return MakeError(ErrorCode::kNotFound);
+  const SharedListing fetched = co_await GetListing(reader, directory, kPrefetchedDescendantCount);
+  // A root-squashed host may search a directory that it may not list.
+  if (fetched.code() != ErrorCode::kPermissionDenied) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto listing, fetched);
+    const auto found = listing->attributes_by_name.find(name);
+    if (found != listing->attributes_by_name.end()) co_return *found->second;
+    if (listing->page.is_last) co_return MakeError(ErrorCode::kNotFound);
+  }
   co_return co_await reader->RunQuery(LookupQuery{directory, std::move(name)});
 }
 

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/checksum.h"
 
 namespace rowan {
@@ -29,6 +31,14 @@ bool IsLeasable(const Result<Answer>& answer) {
   }
   const auto* map = std::get_if<ExtentMap>(&*answer);
   return map == nullptr || !map->write_lease_holder;
+}
+
+// Any write removes a file's capabilities, but ends no lease on its permissions.
+bool ShowsCapabilities(const Query& query, const Result<Answer>& answer) {
+  if (!answer.ok()) return false;
+  if (const auto* get = std::get_if<GetXattrQuery>(&query)) return get->name == kCapabilityXattrName;
+  return std::holds_alternative<ListXattrsQuery>(query) &&
+         std::ranges::count(std::get<ListXattrsQuery::Answer>(*answer), kCapabilityXattrName) > 0;
 }
 
 LeaseKeys GetLookupKeys(VolumeId volume, const LookupQuery& lookup, const Result<Answer>& answer,
@@ -73,7 +83,7 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bo
   if (properties.lease == AnswerLease::kEntry) {
     return GetLookupKeys(volume, std::get<LookupQuery>(query.query), answer, is_file_changing);
   }
-  if (properties.lease == AnswerLease::kNone || !IsLeasable(answer)) {
+  if (properties.lease == AnswerLease::kNone || !IsLeasable(answer) || ShowsCapabilities(query.query, answer)) {
     return {};
   }
   return {MakeKey(volume, properties.inode, properties.lease == AnswerLease::kPermissions ? kPermissions : kContent)};

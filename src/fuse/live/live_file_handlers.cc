@@ -160,9 +160,14 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
-  PendingHandle handle(*this, attributes.inode, file.flags);
   // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
-  if ((file.flags & O_TRUNC) != 0) {
+  const bool needs_truncation = (file.flags & O_TRUNC) != 0;
+  // For a read-only handle, the kernel checks only after the reply that the file is no running program (I19).
+  const bool may_be_running =
+      open_files_.contains(attributes.inode) || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  if (needs_truncation && !IsWritable(file.flags) && may_be_running) co_return ReplyError(request, ETXTBSY);
+  PendingHandle handle(*this, attributes.inode, file.flags);
+  if (needs_truncation) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes));
     page_cache_.RecordExactSize(attributes);
   }

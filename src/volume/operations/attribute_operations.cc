@@ -114,7 +114,8 @@ Status ResizeFile(const OperationContext& context, Inode& file, const SetAttribu
   ROWAN_RETURN_IF_ERROR(editor.CheckRemovalCapacity());
   editor.Resize(size);
   file.attributes.modification_time = context.time;
-  if (operation.clears_privilege_bits) ClearPrivilegeBits(file.attributes);
+  // An import sets the size after the xattrs. Before a privileged caller's truncation, the kernel removes capabilities.
+  if (operation.clears_privilege_bits) RemovePrivileges(context, file, /*clears_privilege_bits=*/true);
   if (size == 0) ClearEndedMarks(context, file);
   if (operation.is_open_for_writing) MarkUnfinished(context, file);
   return {};
@@ -165,6 +166,12 @@ Status SetAndAuditAcl(const OperationContext& context, Inode& inode, const SetXa
 
 void RemoveCapabilities(LiveVolume& volume, Inode& inode) {
   StoreXattr(volume, inode, kCapabilityXattrName, std::nullopt);
+}
+
+void RemovePrivileges(const OperationContext& context, Inode& file, bool clears_privilege_bits) {
+  if (clears_privilege_bits) file.attributes.mode &= ~GetPrivilegeBits(file.attributes.mode);
+  if (file.attributes.has_xattrs && context.feature_version >= kFeatureVersion4)
+    RemoveCapabilities(context.volume, file);
 }
 
 void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask) {

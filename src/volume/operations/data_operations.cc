@@ -36,7 +36,8 @@ OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& fil
   ROWAN_RETURN_IF_ERROR(AdmitWrite(context, file.value, range, SumLengths(extents)));
   ExtentEditor(context.volume, file.value).ReplaceRange(range, extents, object_size);
   file->attributes.size = std::max(file->attributes.size, range.offset + range.length);
-  if (clears_privilege_bits) ClearPrivilegeBits(file->attributes);
+  // With `final_times`, an import fills a file that may already have its xattrs.
+  if (clears_privilege_bits || !final_times) RemovePrivileges(context, file.value, clears_privilege_bits);
   if (final_times) {
     file->attributes.access_time = final_times->access_time;
     file->attributes.modification_time = final_times->modification_time;
@@ -110,7 +111,7 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
     editor.PunchHole(range);
   }
   attributes.size = size;
-  if (operation.clears_privilege_bits) ClearPrivilegeBits(attributes);
+  RemovePrivileges(context, file->value, operation.clears_privilege_bits);
   MarkUnfinished(context, file->value);
   context.SaveModified(*file);
   return MakeResult(*file);

@@ -59,8 +59,7 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
 
 OperationResult ExecuteWithPrivilege(const OperationContext& context, const Mutation& mutation) {
   if (mutation.privilege == Privilege::kUnrestricted) return ExecuteOperation(context, mutation.operation);
-  ROWAN_ASSIGN_OR_RETURN(const Operation operation,
-                         SquashOperation(context.volume, mutation.privilege, mutation.operation));
+  ROWAN_ASSIGN_OR_RETURN(const Operation operation, SquashOperation(context, mutation.privilege, mutation.operation));
   return ExecuteOperation(context, operation);
 }
 

@@ -35,7 +35,9 @@ inline MutationResult MakeResult(const Cached<Inode>& inode, ByteRange range = {
   return {.attributes = inode->attributes, .range = range};
 }
 
-inline void ClearPrivilegeBits(Attributes& attributes) { attributes.mode &= ~GetPrivilegeBits(attributes.mode); }
+// Removes what `file` loses by a change of its data. The sender cannot know about privileges that another host has just
+// set. It is in attribute_operations.cc, and the caller saves the inode.
+void RemovePrivileges(const OperationContext& context, Inode& file, bool clears_privilege_bits);
 
 // namespace_operations.cc
 void CreateRootInode(const OperationContext& context, const CreateShardVolumeCommand& command);

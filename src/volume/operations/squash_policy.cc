@@ -5,7 +5,8 @@ namespace {
 
 class SquashPolicy {
  public:
-  SquashPolicy(LiveVolume& volume, Privilege privilege) : volume_(volume), privilege_(privilege) {}
+  SquashPolicy(const OperationContext& context, Privilege privilege)
+      : volume_(context.volume), privilege_(privilege), feature_version_(context.feature_version) {}
 
   Status Restrict(CreateInode& create) {
     ROWAN_RETURN_IF_ERROR(CheckAccess(create.directory, kChangeEntryBits));
@@ -48,6 +49,14 @@ class SquashPolicy {
     }
     // The kernel adds a mode without the privilege bits to an unprivileged truncation.
     if (set.size && set.mode && !MayActAsOwner(privilege_, *current)) set.mode.reset();
+    // Before an allocation or a copy, it sends such a mode alone.
+    const bool sets_only_mode = set.mode && !set.user_id && !set.group_id && !set.access_time && !set.modification_time;
+    const uint32_t changed_bits = (set.mode.value_or(0) ^ current->mode) & ALLPERMS;
+    if (sets_only_mode && changed_bits != 0 && (changed_bits & ~(current->mode & (S_ISUID | S_ISGID))) == 0 &&
+        !MayActAsOwner(privilege_, *current) && MayRemovePrivileges(set.inode)) {
+      *set.mode &= ~GetPrivilegeBits(current->mode);
+      return {};
+    }
     if (set.mode || set.user_id || set.group_id || set.access_time || set.modification_time) {
       if (set.mode && !is_own_group) *set.mode &= ~S_ISGID;
       ROWAN_RETURN_IF_ERROR(CheckOwner(set.inode));
@@ -58,11 +67,12 @@ class SquashPolicy {
 
   Status Restrict(SetXattr& set) {
     if (IsAclName(set.name)) return CheckOwner(set.inode);
+    if (set.name == kCapabilityXattrName && set.mode == XattrMode::kRemove && MayRemovePrivileges(set.inode)) return {};
     return set.name.starts_with("user.") ? CheckAccess(set.inode, S_IWOTH)
                                          : MakeSquashError(ErrorCode::kNotPermitted, set.inode);
   }
 
-  Status Restrict(ClearSetgid& clear) { return CheckOwner(clear.inode); }
+  Status Restrict(ClearSetgid& clear) { return MayRemovePrivileges(clear.inode) ? Status{} : CheckOwner(clear.inode); }
 
   Status Restrict(WriteData& write) {
     if (write.buffered) ROWAN_RETURN_IF_ERROR(RestrictBufferedChange(write.inode, *write.buffered));
@@ -108,7 +118,19 @@ class SquashPolicy {
     if (!attributes || MayAccess(privilege_, *attributes, bits)) return {};
     const bool has_acl = volume_.GetReader().AnswerQuery(GetXattrQuery{inode, std::string(kAccessAclName)}).ok();
     if (MayAccess(privilege_, *attributes, bits, has_acl)) return {};
+    // The group bits are the mask of an entry that may name nobody. The mount has evaluated the entries.
+    if (has_acl && feature_version_ >= kFeatureVersion4 && attributes->user_id != kNobodyId &&
+        (attributes->mode >> 3 & bits) == bits) {
+      return {};
+    }
     return MakeSquashError(ErrorCode::kPermissionDenied, inode);
+  }
+
+  // Whoever may change a file's data or group removes its privileges by that.
+  bool MayRemovePrivileges(InodeId inode) {
+    if (feature_version_ < kFeatureVersion4) return false;
+    const auto attributes = FindAttributes(inode);
+    return CheckOwner(inode).ok() || (attributes && S_ISREG(attributes->mode) && CheckAccess(inode, S_IWOTH).ok());
   }
 
   // Checks that `name` may be added, replaced or removed.
@@ -142,12 +164,13 @@ class SquashPolicy {
 
   LiveVolume& volume_;
   Privilege privilege_;
+  FeatureVersion feature_version_;
 };
 
 }  // namespace
 
-Result<Operation> SquashOperation(LiveVolume& volume, Privilege privilege, Operation operation) {
-  SquashPolicy policy(volume, privilege);
+Result<Operation> SquashOperation(const OperationContext& context, Privilege privilege, Operation operation) {
+  SquashPolicy policy(context, privilege);
   ROWAN_RETURN_IF_ERROR(std::visit([&](auto& typed) { return policy.Restrict(typed); }, operation));
   return operation;
 }
