@@ -39,6 +39,18 @@ auto MakeCommand(const PublishReleaseRequest& request) {
                                request.allows_unfinished_snapshots};
 }
 
+template <typename Request>
+void LogRequest(const std::string& caller_name, const Request& request, const Status& result) {
+  LogInfo("audit: {:?} requested: {}; result: {}", caller_name, DescribeRequest(request), result);
+}
+
+// Logs a `refusal` that precedes the proposal, unless the caller will repeat its request. Returns `refusal`.
+template <typename Request>
+Status LogRefusal(const std::string& caller_name, const Request& request, Status refusal) {
+  if (!refusal.ok() && !IsRetryable(refusal.code)) LogRequest(caller_name, request, refusal);
+  return refusal;
+}
+
 }  // namespace
 
 template <typename Request>
@@ -52,7 +64,7 @@ Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, R
   }
   const LogIndex topology_version = replica_.state().topology.version;
   const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name, time);
-  LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), outcome.status());
+  LogRequest(peer.name, request, outcome.status());
   if (outcome.ok() && replica_.state().topology.version != topology_version) {
     co_await monitor_.WaitForTopologyPropagation();
   }
@@ -110,15 +122,16 @@ template <typename Request>
 Task<Result<Empty>> AdminHandlers::RecordRefusal(const PeerIdentity& peer, Request request, Status refusal) {
   const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(Request{request.request_id}), peer.name);
   if (outcome.ok()) co_return Empty();
-  LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), refusal);
+  LogRequest(peer.name, request, refusal);
   co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;
 }
 
 Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
   // A gateway creates mirrors for clients with a mirror grant.
   if (peer.role != Role::kAdmin && !request.mirror_source) {
-    co_return MakeError(ErrorCode::kPermissionDenied, "the role of {:?} permits only the creation of mirrors",
-                        peer.name);
+    co_return LogRefusal(
+        peer.name, request,
+        MakeError(ErrorCode::kPermissionDenied, "the role of {:?} permits only the creation of mirrors", peer.name));
   }
   request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
   ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
@@ -152,8 +165,9 @@ Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIden
 
 Task<Result<Empty>> AdminHandlers::HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request) {
   if (request.serial == peer.certificate_serial) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "certificate {:?} is the caller's own; revoke it with another",
-                        request.serial);
+    co_return LogRefusal(peer.name, request,
+                         MakeError(ErrorCode::kInvalidArgument,
+                                   "certificate {:?} is the caller's own; revoke it with another", request.serial));
   }
   co_return co_await HandleMutation(peer, std::move(request));
 }
@@ -260,7 +274,15 @@ Task<Result<typename Request::Response>> AdminHandlers::HandleForwarded(const Pe
   ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
   // A GetPublishStatusRequest has no channel, but a random id that only the publisher knows.
   if constexpr (requires { forwarded.request.channel; }) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckMayPublish(replica_.state(), forwarded.client_name, forwarded.request.channel));
+    const Status permission = CheckMayPublish(replica_.state(), forwarded.client_name, forwarded.request.channel);
+    if constexpr (requires { DescribeRequest(forwarded.request); }) {
+      ROWAN_CO_RETURN_IF_ERROR(LogRefusal(forwarded.client_name, forwarded.request, permission));
+    } else if (!permission.ok()) {
+      // A publish or rollback begins with this query.
+      LogInfo("audit: {:?} requested: list channel {:?}; result: {}", forwarded.client_name, forwarded.request.channel,
+              permission);
+      co_return permission;
+    }
   }
   const PeerIdentity client{forwarded.client_name, Role::kClient};
   co_return co_await (this->*kHandler)(client, std::move(forwarded.request));

@@ -198,6 +198,10 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   grant.may_mirror = arguments.may_mirror;
   ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  // An older catalog would skip the field, and store a read grant.
+  if (grant.may_mirror) {
+    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a mirror grant"));
+  }
   ROWAN_RETURN_IF_ERROR(CheckGranteeRole(admin->connection().config, grant.client_name));
   if (grant.may_publish) {
     ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*admin, grant));
@@ -224,12 +228,14 @@ struct RevokeArguments {
   TargetArguments target;
   std::string certificate_path;
   std::string serial;
+  bool is_forced = false;
 
   void Declare(Command& command) {
     command.AddParameter("[NAME]", client_name, "Remove this client's grant on the target, or all its grants");
     target.Declare(command);
     command.AddParameter("--certificate FILE", certificate_path, "Revoke this certificate and close its connections");
     command.AddParameter("--serial SERIAL", serial, "The same, by the serial that `access issue` printed");
+    command.AddFlag("--force", is_forced, "With --serial: revoke a serial that `access certificates` does not list");
   }
 };
 
@@ -242,21 +248,39 @@ Result<std::string> ParseSerial(const std::string& text) {
   return MakeError(ErrorCode::kInvalidArgument, "--serial: {:?} is not {} hexadecimal digits", text, kDigitCount);
 }
 
+// The name is empty if it is unknown.
+Result<PeerIdentity> FindRevokedIdentity(const ClientConfig& config, const RevokeArguments& arguments) {
+  if (arguments.serial.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate,
+                           LoadIssuedCertificate(config, arguments.certificate_path));
+    return certificate.identity;
+  }
+  ROWAN_ASSIGN_OR_RETURN(const std::string serial, ParseSerial(arguments.serial));
+  // An administrator without the CA's key has no list.
+  if (arguments.is_forced || config.ca_private_key.empty()) return PeerIdentity{.certificate_serial = serial};
+  ROWAN_ASSIGN_OR_RETURN(const auto certificates, ListIssuedCertificates(config, ""));
+  for (const CertificateInfo& certificate : certificates) {
+    if (certificate.identity.certificate_serial == serial) return certificate.identity;
+  }
+  return MakeError(
+      ErrorCode::kNotFound,
+      "--serial: `access certificates` does not list {}; pass --force if this cluster's CA has issued it elsewhere",
+      serial);
+}
+
 Status RevokeCertificate(const GlobalOptions& options, const RevokeArguments& arguments) {
   if (!arguments.target.volume_name.empty() || !arguments.target.channel.empty()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "a certificate is revoked for the whole cluster; pass NAME with --volume or --channel");
   }
-  std::string serial;
-  if (!arguments.serial.empty()) {
-    ROWAN_ASSIGN_OR_RETURN(serial, ParseSerial(arguments.serial));
-  } else {
-    ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate, LoadCertificateInfo(arguments.certificate_path));
-    serial = certificate.identity.certificate_serial;
-  }
+  ROWAN_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(options));
+  ROWAN_ASSIGN_OR_RETURN(const PeerIdentity identity, FindRevokedIdentity(config, arguments));
+  const std::string& serial = identity.certificate_serial;
+  const std::string owner =
+      identity.name.empty() ? "" : fmt::format(" of {} {}", GetRoleName(identity.role), identity.name);
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RevokeCertificateRequest{admin->CreateRequestId(), serial}));
-  PrintResult(options, {{"serial", serial}}, fmt::format("Revoked certificate {}.", serial));
+  PrintResult(options, {{"serial", serial}}, fmt::format("Revoked certificate {}{}.", serial, owner));
   return {};
 }
 

@@ -35,6 +35,13 @@ Result<CertificateInfo> LoadCertificateInfo(const std::string& path) {
   return info.ok() ? info : MakeError(info.code(), "{}: {}", path, info.status());
 }
 
+Result<CertificateInfo> LoadIssuedCertificate(const ClientConfig& config, const std::string& path) {
+  ROWAN_ASSIGN_OR_RETURN(const std::string pem, ReadLocalFile(path, kMaxPemBytes));
+  ROWAN_ASSIGN_OR_RETURN(const std::string authority_pem, ReadLocalFile(config.tls.ca_certificate, kMaxPemBytes));
+  const Status status = CheckIssuer(pem, authority_pem);
+  return status.ok() ? ParseCertificate(pem) : MakeError(status.code, "{}: {}", path, status);
+}
+
 bool HasOtherAuthority(const std::string& directory, const Authority& authority) {
   const Result<std::string> pem = ReadLocalFile(directory + "/" + GetRelativeTlsFiles().ca_certificate, kMaxPemBytes);
   return pem.ok() && *pem != authority.credentials.certificate_pem;

@@ -21,6 +21,8 @@ struct Authority {
 // Reads the CA certificate and key that an administrator's configuration names.
 Result<Authority> LoadAuthority(const ClientConfig& config);
 Result<CertificateInfo> LoadCertificateInfo(const std::string& path);
+// The same, but fails unless the CA of `config` has issued it to a client, server or administrator.
+Result<CertificateInfo> LoadIssuedCertificate(const ClientConfig& config, const std::string& path);
 // Whether WriteTlsFiles has written `directory` for a CA other than `authority`.
 bool HasOtherAuthority(const std::string& directory, const Authority& authority);
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "cli/authority.h"
 #include "cli/output.h"
 #include "cli/pid_file.h"
 #include "cli/service.h"
@@ -42,12 +43,14 @@ class ClientRunner {
         return service_.serve(runtime, pool, [&] { on_ready(getpid()); });
       });
     }
+    ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate, LoadCertificateInfo(config_.tls.certificate));
     const SupervisorOptions options{
         .state_directory = state_directory_,
         .mount_point = CanonicalizeTargetPath(service_.target_path),
         .source = fmt::format("the {} {:?} of cluster {:016x}",
                               service_.server_kind == NodeKind::kSite ? "channel" : "volume", service_.source_name,
                               config_.cluster_id),
+        .client_name = service_.server_kind == NodeKind::kGateway ? certificate.identity.name : "",
         .serve = std::bind_front(&ClientRunner::ServeMount, this),
         .check_access = std::bind_front(&ClientRunner::CheckAccess, this),
         .vacate_state_directory = std::bind_front(&ClientRunner::VacateStateDirectory, this),

@@ -1,5 +1,6 @@
 #include "gateway/delegation_handlers.h"
 
+#include "base/log.h"
 #include "cluster/name_rules.h"
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
@@ -25,13 +26,21 @@ Status CheckRequestId(Runtime& runtime, RequestId id) {
                    ConvertToSeconds(kMaxClockLead));
 }
 
+// Logs a refusal, because the request then reaches no meta server's log.
 Status CheckVolumeRight(ClusterView& cluster, const PeerIdentity& peer, const std::string& volume_name,
                         bool Grant::* right) {
-  ROWAN_RETURN_IF_ERROR(cluster.CheckAccess(peer, GrantScope::kVolume, volume_name, Access::kRead));
-  if (cluster.HasVolumeRight(peer, volume_name, right)) return {};
-  return MakeError(cluster.HasCatalogContact() ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
-                   "client {:?} has no {} grant for volume {:?}; ask an administrator", peer.name,
-                   right == &Grant::may_mirror ? "mirror" : "snapshot", volume_name);
+  const std::string_view right_name = right == &Grant::may_mirror ? "mirror" : "snapshot";
+  Status status = cluster.CheckAccess(peer, GrantScope::kVolume, volume_name, Access::kRead);
+  if (status.ok() && !cluster.HasVolumeRight(peer, volume_name, right)) {
+    status = MakeError(cluster.HasCatalogContact() ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+                       "client {:?} has no {} grant for volume {:?}; ask an administrator", peer.name, right_name,
+                       volume_name);
+  }
+  if (status.code == ErrorCode::kPermissionDenied) {
+    LogInfo("audit: {:?} requested: a {} operation on volume {:?}; result: {}", peer.name, right_name, volume_name,
+            status);
+  }
+  return status;
 }
 
 // Forwards `request` to the shard of its volume if the grant of `peer` has `right`.

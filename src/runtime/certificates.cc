@@ -149,6 +149,15 @@ Result<Credentials> IssueCertificate(const Credentials& authority, std::string_v
   return CreateCredentials(name, role, validity, issuer.get(), issuer_key.get());
 }
 
+Status CheckIssuer(std::string_view certificate_pem, std::string_view authority_pem) {
+  ROWAN_ASSIGN_OR_RETURN(const Certificate certificate, ReadCertificate(certificate_pem));
+  ROWAN_ASSIGN_OR_RETURN(const Certificate issuer, ReadCertificate(authority_pem));
+  if (X509_check_ca(certificate.get()) != 0) return MakeError(ErrorCode::kInvalidArgument, "it is a CA's certificate");
+  if (X509_verify(certificate.get(), X509_get0_pubkey(issuer.get())) == 1) return {};
+  ERR_clear_error();
+  return MakeError(ErrorCode::kInvalidArgument, "it belongs to another cluster");
+}
+
 Result<CertificateInfo> ParseCertificate(std::string_view certificate_pem) {
   ROWAN_ASSIGN_OR_RETURN(const Certificate certificate, ReadCertificate(certificate_pem));
   ROWAN_ASSIGN_OR_RETURN(PeerIdentity identity, GetCertificateIdentity(*certificate));

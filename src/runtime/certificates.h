@@ -35,5 +35,7 @@ Result<Credentials> IssueCertificate(const Credentials& authority, std::string_v
 
 // Does not verify the signature. A CA certificate has Role::kAdmin.
 Result<CertificateInfo> ParseCertificate(std::string_view certificate_pem);
+// Fails unless the CA of `authority_pem` has signed the certificate, and that is no CA's. It may have expired.
+Status CheckIssuer(std::string_view certificate_pem, std::string_view authority_pem);
 
 }  // namespace rowan

@@ -11,6 +11,9 @@ struct MountDescription {
   std::string source;           // As in SupervisorOptions.
   std::string mount_point;
   uint64_t device_number = 0;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  std::string client_name;  // As in SupervisorOptions. Release 0.3 leaves it empty.
 };
 
 // Different builds exchange it, so fields and types are only appended.

@@ -91,6 +91,11 @@ class MountSupervisor {
       return MakeError(ErrorCode::kBusy, "another process already serves {} at {:?}; unmount it first",
                        description.source, options_.mount_point);
     }
+    if (!description.client_name.empty() && description.client_name != options_.client_name) {
+      return MakeError(ErrorCode::kBusy,
+                       "the session and locks of the mount on {:?} belong to client {:?}, not {:?}; unmount it first",
+                       options_.mount_point, description.client_name, options_.client_name);
+    }
     if (description.format_version != kRetainedFormatVersion) {
       return MakeError(
           ErrorCode::kNotSupported,
@@ -172,9 +177,11 @@ class MountSupervisor {
     ControlChannel successor = listener_.Accept();
     if (!HasMount()) return;
     const KernelMount& mount = resources_.mount;
-    SendMessage(successor,
-                {kOffer, {kRetainedFormatVersion, options_.source, options_.mount_point, mount.device_number}},
-                {mount.device.get(), resources_.request_file.get(), resources_.record_file.get()});
+    SendMessage(
+        successor,
+        {kOffer,
+         {kRetainedFormatVersion, options_.source, options_.mount_point, mount.device_number, options_.client_name}},
+        {mount.device.get(), resources_.request_file.get(), resources_.record_file.get()});
     peer_ = std::move(successor);
   }
 

@@ -21,6 +21,8 @@ struct SupervisorOptions {
   std::string mount_point;
   // Names the cluster and the volume, snapshot or channel. Only a mount of the same source is taken over.
   std::string source;
+  // The certificate's name, if sessions belong to it; otherwise empty. Only a mount of the same name is taken over.
+  std::string client_name;
 
   // Runs in each serving process.
   std::function<Status(SupervisorLink&)> serve;

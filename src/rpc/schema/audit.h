@@ -32,7 +32,8 @@ struct AuditRecord {
   std::string client_name;          // From the sender's certificate.
   std::string host_name;            // As the host has named itself in its session.
   std::optional<uint32_t> user_id;  // As the host has reported it. A host of release 0.2 reports none.
-  // From the volume's root, before the change. "..." replaces a start that is unknown or beyond kMaxAuditPathBytes.
+  // From the volume's root, before the change. "//...//" replaces the middle of a path beyond kMaxAuditPathBytes. A
+  // path whose start is unknown has no leading slash.
   std::string path;
   std::string target_path;  // Of a rename.
   // The size, mode, user id or group id before and after the change.

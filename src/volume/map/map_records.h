@@ -62,6 +62,14 @@ struct WriteLease {
   SupersededAttributes superseded;
 };
 
+struct LinkName {
+  using Format = StoredRecordFormat;
+  InodeId parent;
+  std::string name;
+
+  bool operator==(const LinkName&) const = default;
+};
+
 struct Inode {
   using Format = StoredRecordFormat;
   static constexpr RecordKind kKind = RecordKind::kInode;
@@ -78,7 +86,8 @@ struct Inode {
   }
   size_t EstimateHeapBytes() const {
     return name.size() + symlink_target.size() + removals.size() * sizeof(ChunkRemoval) +
-           writers.size() * sizeof(SessionId) + broken_leases.size() * sizeof(BrokenLease);
+           writers.size() * sizeof(SessionId) + broken_leases.size() * sizeof(BrokenLease) +
+           earlier_links.size() * (sizeof(LinkName) + name.size());
   }
 
   Attributes attributes;
@@ -102,6 +111,7 @@ struct Inode {
   uint64_t removed_bytes = 0;              // The part of `mapped_bytes` that is known to be under `removals`.
   bool has_allowance = false;              // Whether the file has a row in kAllowances.
   std::vector<BrokenLease> broken_leases;  // At most one for each of `writers`.
+  std::vector<LinkName> earlier_links;     // See link_names.h. Feature version 4.
   // A mirror could not copy the file, so its content cannot be read until it is truncated to zero. Feature version 4.
   bool lacks_data = false;
 };

@@ -1,5 +1,6 @@
 #include "volume/operations/audit_trail.h"
 
+#include "volume/operations/link_names.h"
 #include "volume/operations/sessions.h"
 
 namespace rowan::volume {
@@ -11,6 +12,9 @@ constexpr Duration kSegmentDuration = 24h;
 // What a record counts for besides its strings. The state machine must not measure an encoding.
 constexpr uint64_t kFixedRecordBytes = 48;
 constexpr size_t kMaxPageBytes = kMiB;
+// Replaces the middle of a long path. No other path has two slashes in a row.
+constexpr std::string_view kPathGap = "//...//";
+constexpr size_t kMaxPathPartBytes = (kMaxAuditPathBytes - kPathGap.size()) / 2;
 
 Key MakeRecordKey(const LiveVolume& volume, uint64_t index) {
   return volume.MakeKey(VolumeTable::kAuditRecords, index);
@@ -25,10 +29,17 @@ bool IsAtOrBelow(std::string_view path, std::string_view ancestor) {
   return path.starts_with(ancestor) && (path.size() == ancestor.size() || path[ancestor.size()] == '/');
 }
 
+// Also true if the known start of `recorded_path` is too short to tell.
+bool MayBeAtOrBelow(std::string_view recorded_path, std::string_view ancestor) {
+  if (!recorded_path.starts_with('/') || IsAtOrBelow(recorded_path, ancestor)) return true;
+  const size_t gap_offset = recorded_path.find(kPathGap);
+  return gap_offset != recorded_path.npos && IsAtOrBelow(ancestor, recorded_path.substr(0, gap_offset));
+}
+
 // `path` is as in ListAuditRecordsRequest.
 bool AffectsPath(const AuditRecord& record, std::string_view path) {
-  if (path.empty() || IsAtOrBelow(record.path, path)) return true;
-  return !record.target_path.empty() && (IsAtOrBelow(record.target_path, path) || IsAtOrBelow(path, record.path) ||
+  if (path.empty() || MayBeAtOrBelow(record.path, path)) return true;
+  return !record.target_path.empty() && (MayBeAtOrBelow(record.target_path, path) || IsAtOrBelow(path, record.path) ||
                                          IsAtOrBelow(path, record.target_path));
 }
 
@@ -42,18 +53,33 @@ uint64_t FindStartIndex(const AuditState& audit, WallTime min_time) {
   return index;
 }
 
+// Keeps whole components at both ends.
+std::string AbbreviatePath(std::string path) {
+  if (path.size() <= kMaxAuditPathBytes) return path;
+  const size_t gap_offset = path.rfind('/', kMaxPathPartBytes);
+  return path.replace(gap_offset, path.find('/', path.size() - kMaxPathPartBytes) + 1 - gap_offset, kPathGap);
+}
+
 }  // namespace
 
-std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name) {
-  std::string path = std::string("/").append(name);
+std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name,
+                           FeatureVersion feature_version) {
+  const size_t max_size = feature_version >= kFeatureVersion4 ? SIZE_MAX : kMaxAuditPathBytes;
+  // From the last component to the first.
+  std::vector<std::string_view> components{name};
+  const auto join_components = [&] {
+    return fmt::format("/{}", fmt::join(components.rbegin(), components.rend(), "/"));
+  };
+  size_t size = 1 + name.size();
   while (directory && directory != kRootInode) {
     const Inode& inode = volume.map.Load<Inode>(directory).value;
     // The last name of a file with hard links may have been in a directory that no longer exists.
-    if (inode.name.empty() || path.size() + inode.name.size() >= kMaxAuditPathBytes) return "..." + path;
-    path.insert(0, inode.name).insert(0, 1, '/');
+    if (inode.name.empty() || size + inode.name.size() >= max_size) return "..." + AbbreviatePath(join_components());
+    components.push_back(inode.name);
+    size += 1 + inode.name.size();
     directory = inode.parent;
   }
-  return path;
+  return AbbreviatePath(join_components());
 }
 
 void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
@@ -76,7 +102,10 @@ void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
 
 void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record) {
   if (!IsAuditing(context) || !IsLinked(&inode)) return;
-  record.path = BuildAuditPath(context.volume, inode.parent, inode.name);
+  const std::optional<LinkName> link = context.feature_version >= kFeatureVersion4 ? FindLinkName(context.volume, inode)
+                                                                                   : LinkName{inode.parent, inode.name};
+  record.path = link ? BuildAuditPath(context.volume, link->parent, link->name, context.feature_version)
+                     : fmt::format("(inode {})", inode.id());
   AppendAuditRecord(context, std::move(record));
 }
 

@@ -15,11 +15,12 @@ inline bool IsAuditing(const OperationContext& context) {
   return context.feature_version >= kFeatureVersion3 && !context.volume.header.is_block;
 }
 // Returns the path of the entry `name` of `directory`, as in AuditRecord::path.
-std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name);
+std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name,
+                           FeatureVersion feature_version = kLatestFeatureVersion);
 // Sets the time, the client and the host of `record`, and appends it. Drops the oldest records beyond the limits.
 void AppendAuditRecord(const OperationContext& context, AuditRecord record);
 
-// Appends a record under the last name of `inode`, if IsAuditing and `inode` has a link.
+// Appends a record under a current name of `inode`, if IsAuditing and `inode` has a link.
 void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record);
 
 // Drops the records that are beyond the limits at `time`.

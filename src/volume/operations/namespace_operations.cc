@@ -1,6 +1,7 @@
 // Operations that change directory entries.
 #include "volume/map/reclamation.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/link_names.h"
 #include "volume/operations/operations.h"
 #include "volume/operations/unfinished_files.h"
 
@@ -92,6 +93,7 @@ void SetLinkTarget(const OperationContext& context, const Link& link, Cached<Ino
     directory.attributes.link_count += target->value.IsDirectory();
     link.entry->value = {std::string(link.name), target->value.id()};
     context.volume.map.Save(*link.entry, std::move(old_entry));
+    KeepEarlierLink(context, target->value);
     target->value.parent = directory.id();
     target->value.name = link.name;
     context.SaveChanged(*target);
@@ -204,7 +206,7 @@ void AuditLinkChange(const OperationContext& context, AuditAction action, std::o
                      const Link& source, const Link* target = nullptr) {
   if (!IsAuditing(context)) return;
   const auto build_path = [&](const Link& link) {
-    return BuildAuditPath(context.volume, link.directory->value.id(), link.name);
+    return BuildAuditPath(context.volume, link.directory->value.id(), link.name, context.feature_version);
   };
   AppendAuditRecord(context, {.action = action,
                               .user_id = caller_id,

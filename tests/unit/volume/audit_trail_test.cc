@@ -182,7 +182,8 @@ TEST_F(AuditTrailTest, LongPathsAreAbbreviatedAndTheOldestRecordsMakeRoom) {
   }
   const AuditPage page = ReadPage();
   const AuditRecord& oldest = page.records.at(0);
-  EXPECT_TRUE(oldest.path.starts_with(".../ddd") && oldest.path.ends_with(fmt::format("d/{}", page.first_index)));
+  EXPECT_TRUE(oldest.path.starts_with("/ddd") && oldest.path.find("d//...//d") != std::string::npos &&
+              oldest.path.ends_with(fmt::format("d/{}", page.first_index)));
   EXPECT_LE(oldest.path.size(), kMaxAuditPathBytes);
   EXPECT_EQ(page.end_index, kRenameCount);
   const uint64_t kept_bytes = (page.end_index - page.first_index) * 2 * oldest.path.size();

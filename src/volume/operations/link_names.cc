@@ -1,0 +1,37 @@
+#include "volume/operations/link_names.h"
+
+#include <algorithm>
+
+namespace rowan::volume {
+namespace {
+
+// The oldest links stay, because the original name of a file tends to outlast its temporary ones.
+constexpr size_t kMaxEarlierLinkCount = 8;
+
+bool LeadsToInode(LiveVolume& volume, const LinkName& link, InodeId inode) {
+  const Cached<Entry>& entry = volume.map.Load<Entry>(link.parent, ComputeCookie(link.parent, link.name));
+  return entry.exists() && entry.value.inode == inode && entry.value.name == link.name;
+}
+
+}  // namespace
+
+void KeepEarlierLink(const OperationContext& context, Inode& inode) {
+  if (context.feature_version < kFeatureVersion4 || inode.IsDirectory()) return;
+  std::vector<LinkName>& links = inode.earlier_links;
+  if (inode.attributes.link_count <= 1) return links.clear();
+  LinkName latest{inode.parent, inode.name};
+  std::erase(links, latest);
+  links.push_back(std::move(latest));
+  std::erase_if(links, [&](const LinkName& link) { return !LeadsToInode(context.volume, link, inode.id()); });
+  links.resize(std::min(links.size(), kMaxEarlierLinkCount));
+}
+
+std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode) {
+  const LinkName latest{inode.parent, inode.name};
+  if (inode.IsDirectory() || LeadsToInode(volume, latest, inode.id())) return latest;
+  const auto found = std::find_if(inode.earlier_links.rbegin(), inode.earlier_links.rend(),
+                                  [&](const LinkName& link) { return LeadsToInode(volume, link, inode.id()); });
+  return found != inode.earlier_links.rend() ? std::optional(*found) : std::nullopt;
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,16 @@
+// Finds a name of an inode. A file records its most recent link and a few earlier ones. Any of them may have been
+// removed or replaced since, so each is checked against its directory before it is used.
+#pragma once
+
+#include <optional>
+
+#include "volume/operations/operations.h"
+
+namespace rowan::volume {
+
+// Call it before `inode` gets another most recent link. The caller saves the inode.
+void KeepEarlierLink(const OperationContext& context, Inode& inode);
+// Returns the most recent of the recorded links that still lead to `inode`.
+std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode);
+
+}  // namespace rowan::volume
