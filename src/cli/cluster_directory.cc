@@ -7,8 +7,10 @@
 #include <filesystem>
 
 #include "catalog/cluster_layout.h"
+#include "node/directory_identity.h"
 #include "node/settings.h"
 #include "runtime/local_files.h"
+#include "runtime/record_file.h"
 
 namespace rowan {
 namespace {
@@ -121,6 +123,16 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes, const Settin
 
 Status ClusterDirectory::AddNode(const PlannedNode& node, ClusterId cluster_id, const Topology& topology,
                                  const Authority& authority) const {
+  // The identity keeps a release that the cluster no longer supports from starting on the directory.
+  const DirectoryIdentity identity{static_cast<uint32_t>(topology.feature_version.value()), cluster_id, node.info.id};
+  const std::string data_path = GetNodePath(node.info.name) + "/" + kDataDirectoryName;
+  ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(data_path, 0700));
+  // Data that has outlasted its node's configuration must keep its own identity.
+  if (std::error_code error; fs::is_empty(data_path, error)) {
+    for (const char* name : kDirectoryIdentityPaths) {
+      ROWAN_RETURN_IF_ERROR(WriteLocalFile(data_path + "/" + name, EncodeRecordFile(EncodeToString(identity)), 0644));
+    }
+  }
   return WriteNode(node, cluster_id, topology.groups.at(kCatalogGroup).members, {}, authority);
 }
 

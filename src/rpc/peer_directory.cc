@@ -21,6 +21,11 @@ bool PeerDirectory::MayBeNewServer(const PeerIdentity& peer) const {
 
 Status PeerDirectory::CheckSender(NodeId node, const PeerIdentity& peer) const {
   const auto expected = names_by_node.find(node);
+  // The error is retryable, because a node may have been added again under its name since this directory was made.
+  if (node && expected == names_by_node.end() && peer.role == Role::kServer && non_meta_names.contains(peer.name)) {
+    return MakeError(ErrorCode::kUnavailable, "a request of the unknown node {} came with the certificate of {:?}",
+                     node, peer.name);
+  }
   if (expected == names_by_node.end() || expected->second == peer.name || peer.role == Role::kAdmin) return {};
   return MakeError(ErrorCode::kPermissionDenied, "a request of {} came with the certificate of {:?}", expected->second,
                    peer.name);

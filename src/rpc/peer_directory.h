@@ -17,8 +17,9 @@ struct PeerDirectory {
   Status CheckServer(const Address& address, const PeerIdentity& peer) const;
   // True if `peer` is neither listed nor revoked. It may have taken over an address since this directory was made.
   bool MayBeNewServer(const PeerIdentity& peer) const;
-  // Fails with kPermissionDenied unless `peer` may send requests as `node`. An administrator may. So may any server if
-  // `node` is not listed: a member with an old topology may need a new member's vote before it can get a newer one.
+  // Fails with kPermissionDenied unless `peer` may send requests as `node`. An administrator may. If `node` is not
+  // listed, so may a server that is not among `non_meta_names`: a member with an old topology may need a new member's
+  // vote before it can get a newer one.
   Status CheckSender(NodeId node, const PeerIdentity& peer) const;
   bool IsRevoked(const PeerIdentity& peer) const { return revoked_serials.contains(peer.certificate_serial); }
 
@@ -27,6 +28,7 @@ struct PeerDirectory {
   std::set<std::string> revoked_serials;
   // Servers and administrative commands must support it. Hosts need not.
   FeatureVersion feature_version = kFeatureVersion1;
+  std::set<std::string> non_meta_names;  // Of the current stores, gateways and sites.
 };
 
 }  // namespace rowan

@@ -68,8 +68,10 @@ Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(cons
   // Only hosts may lag. A server or a command would act on a topology and on maps without their added fields.
   if (method.required_role > Role::kClient && !SupportsFeatureVersion(peer, peers->feature_version)) {
     ++*registered.error_count;
-    return MakeError(ErrorCode::kNotSupported, "the cluster has feature version {}, so {} needs a newer rowan on {:?}",
-                     peers->feature_version, method.name, peer.name);
+    // An old gateway or site passes the error on to its hosts, which must try another.
+    return MakeError(peer.role == Role::kServer ? ErrorCode::kUnavailable : ErrorCode::kNotSupported,
+                     "the cluster has feature version {}, so {} needs a newer rowan on {:?}", peers->feature_version,
+                     method.name, peer.name);
   }
   return &registered;
 }

@@ -19,9 +19,13 @@ std::string EncodeHeader(std::string_view body) {
 
 }  // namespace
 
-Task<Status> OverwriteRecordBytes(File& file, std::string bytes) {
+std::string EncodeRecordFile(std::string bytes) {
   bytes.insert(bytes.begin(), static_cast<char>(kFormatVersion));
-  const Buffer record = Buffer::Copy(EncodeHeader(bytes) + bytes);
+  return EncodeHeader(bytes) + bytes;
+}
+
+Task<Status> OverwriteRecordBytes(File& file, std::string bytes) {
+  const Buffer record = Buffer::Copy(EncodeRecordFile(std::move(bytes)));
   if (file.GetSize() > record.size()) ROWAN_CO_RETURN_IF_ERROR(co_await file.Truncate(record.size()));
   co_return co_await file.Write(0, record, Durability::kSynced);
 }

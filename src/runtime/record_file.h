@@ -9,6 +9,8 @@
 
 namespace rowan {
 
+// The content of a file that holds `bytes`.
+std::string EncodeRecordFile(std::string bytes);
 // Durable on success. Calls for one path must not overlap.
 Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes);
 // One write and one flush, but not atomic: after a crash or a failure the file may be corrupt.
