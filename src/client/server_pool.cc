@@ -23,6 +23,9 @@ constexpr size_t kMinConnectAttempts = 4;
 // doubles while the client keeps having to leave.
 constexpr Duration kMinReturnInterval = 15s;
 constexpr Duration kMaxReturnInterval = 8min;
+constexpr Duration kMinFeatureVersionInterval = 5s;
+// Further users share one window.
+constexpr size_t kMaxUserWindowCount = 4096;
 constexpr Duration kAdviceInterval = 1s;
 // The clients of a failed gateway land unevenly, and so ask more often for a while. They are too few to overshoot.
 constexpr Duration kAdviceIntervalAfterFailover = 200ms;
@@ -139,7 +142,20 @@ Task<Status> ServerPool::Connect() {
   }
   current_address_ = preferred_address_;
   if (options_.allows_failover) tasks_.Spawn(ReturnToPreferredServer());
+  tasks_.Spawn(WatchFeatureVersion());
   co_return {};
+}
+
+Task<> ServerPool::WatchFeatureVersion() {
+  while (feature_version_ < kLatestFeatureVersion) {
+    co_await runtime().Sleep(kMinFeatureVersionInterval + runtime().GetRandomDuration(kMinFeatureVersionInterval));
+    std::ignore = co_await RefreshServers(current_address_);
+  }
+}
+
+TransferWindow& ServerPool::GetUserWindow(std::map<uint32_t, TransferWindow>& windows) {
+  const bool has_own_window = windows.size() < kMaxUserWindowCount || windows.contains(current_task_user_id);
+  return windows.try_emplace(has_own_window ? current_task_user_id : kUnknownUserId, rpc_client_).first->second;
 }
 
 Task<Status> ServerPool::DiscoverServers(size_t first_index) {

@@ -110,8 +110,9 @@ class ServerPool {
            options_.kind == NodeKind::kGateway && !keeps_transfers_on_near_server_;
   }
   StoreLinks& store_links() { return store_links_; }
-  TransferWindow& upload_window() { return upload_window_; }
-  TransferWindow& download_window() { return download_window_; }
+  // Those of the calling task's user. A rate limit looks like a slow link, and must not hold up other users.
+  TransferWindow& upload_window() { return GetUserWindow(upload_windows_); }
+  TransferWindow& download_window() { return GetUserWindow(download_windows_); }
 
   // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
   template <typename Request>
@@ -146,6 +147,8 @@ class ServerPool {
   const Address& SelectAddress(size_t path_index) const;
   void AvoidServer(const Address& address);
   Task<> ReturnToPreferredServer();
+  Task<> WatchFeatureVersion();
+  TransferWindow& GetUserWindow(std::map<uint32_t, TransferWindow>& windows);
   void SuspectServer(const Address& address);
   Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
@@ -164,8 +167,9 @@ class ServerPool {
   ServerPoolOptions options_;
   TransferPaths transfer_paths_{rpc_client_};
   StoreLinks store_links_{rpc_client_};
-  TransferWindow upload_window_{rpc_client_};
-  TransferWindow download_window_{rpc_client_};
+  // By user id.
+  std::map<uint32_t, TransferWindow> upload_windows_;
+  std::map<uint32_t, TransferWindow> download_windows_;
   bool keeps_transfers_on_near_server_ = false;
   std::vector<Endpoint> servers_;
   std::vector<Endpoint> other_servers_ = options_.other_servers;

@@ -1,6 +1,7 @@
 #include "client/transfer_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace rowan {
 namespace {
@@ -60,6 +61,16 @@ size_t TransferWindow::GetCapacity() const {
   return std::max(static_cast<size_t>(*bytes_per_second_ * ConvertToSeconds(kWindowDuration)), kMinCapacityBytes);
 }
 
+size_t TransferWindow::GetProvenCapacity() const {
+  return std::min(GetCapacity(), kInitialCapacityBytes + static_cast<size_t>(GetRecentBytes()));
+}
+
+double TransferWindow::GetRecentBytes() const {
+  if (recent_bytes_ == 0) return 0;
+  return recent_bytes_ *
+         std::exp(ConvertToSeconds(recent_bytes_time_ - runtime_.Now()) / ConvertToSeconds(kWindowDuration));
+}
+
 double TransferWindow::GetUsedFraction() const {
   return transferred_fraction_ * static_cast<double>(active_bytes_) / static_cast<double>(GetCapacity());
 }
@@ -81,6 +92,8 @@ Task<> TransferWindow::WaitForCapacity() {
 
 void TransferWindow::AddSample(size_t requested_bytes, size_t transferred_bytes, TimePoint start_time) {
   const TimePoint now = progress_time_ = runtime_.Now();
+  recent_bytes_ = GetRecentBytes() + static_cast<double>(transferred_bytes);
+  recent_bytes_time_ = now;
   sample_bytes_ += static_cast<double>(transferred_bytes);
   const double fraction = static_cast<double>(transferred_bytes) / static_cast<double>(requested_bytes);
   transferred_fraction_ += (fraction - transferred_fraction_) / kAveragedTransferCount;

@@ -1,4 +1,4 @@
-// Measures the rate at which a host's payload moves in one direction, and keeps about one second of it in progress
+// Measures the rate at which a user's payload moves in one direction, and keeps about one second of it in progress
 // (journal/slow-links.md). Further transfers wait here in the order of their arrival, where no timeout runs.
 //
 // A sample is the mean rate since the window was last empty, so it never exceeds the link's rate. It may be far below,
@@ -40,14 +40,18 @@ class TransferWindow {
 
   explicit TransferWindow(RpcClient& rpc_client) : rpc_client_(rpc_client) {}
 
-  // The bytes that the link moves in about a second. It also bounds write buffers and read-ahead.
+  // The bytes that the link moves in about a second. It also bounds read-ahead.
   size_t GetCapacity() const;
+  // The same, but at most what has moved in about the last second: a rate limit lets a short burst pass at the link's
+  // rate. It bounds write buffers.
+  size_t GetProvenCapacity() const;
   // The time that the transfers in progress take at the measured rate; zero before the first sample.
   Duration EstimateDrainTime() const;
   // Whether the link is so slow that more connections would only compete with each other.
   bool IsLinkSlow() const;
 
  private:
+  double GetRecentBytes() const;
   double GetUsedFraction() const;
   bool IsFull() const { return GetUsedFraction() >= 1; }
   Task<> WaitForCapacity();
@@ -64,6 +68,9 @@ class TransferWindow {
   double sample_bytes_ = 0;
   // When a transfer last finished, or started in an empty window.
   TimePoint progress_time_;
+  // The transferred bytes with an exponential decay, as of `recent_bytes_time_`.
+  double recent_bytes_ = 0;
+  TimePoint recent_bytes_time_;
   // Held by the first of the waiting transfers.
   Semaphore queue_mutex_{1};
   WaitQueue transfer_ended_;

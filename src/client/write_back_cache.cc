@@ -40,9 +40,11 @@ bool MayChangeLinkCount(const Operation& operation) {
          std::ranges::count(GetProperties(operation).targets, OperationTarget::kEntry, &OperationTarget::kind) > 0;
 }
 
-// A recall waits for the payload, so that is limited to what the host's link carries in about a second.
+// A recall waits for the payload, so that is limited to what the calling task's user can send in about a second.
 bool IsMemoryFull(const WriteMemory& memory, ServerPool& pool) {
-  return memory.dirty_bytes >= kMaxDirtyBytes || memory.dirty_payload_bytes >= pool.upload_window().GetCapacity();
+  const auto payload_bytes = memory.dirty_payload_bytes.find(current_task_user_id);
+  return memory.dirty_bytes >= kMaxDirtyBytes || (payload_bytes != memory.dirty_payload_bytes.end() &&
+                                                  payload_bytes->second >= pool.upload_window().GetProvenCapacity());
 }
 
 }  // namespace

@@ -25,6 +25,10 @@ ByteRange ClipToSize(ByteRange range, uint64_t size) {
 
 }  // namespace
 
+void WriteMemory::RemoveDirtyPayload(uint32_t user_id, size_t byte_count) {
+  if ((dirty_payload_bytes[user_id] -= byte_count) == 0) dirty_payload_bytes.erase(user_id);
+}
+
 WriteBuffer::WriteBuffer(const Attributes& attributes, Version epoch, WriteMemory& memory,
                          RetainedMemory* retained_memory, Committer commit)
     : attributes_(attributes),
@@ -36,7 +40,9 @@ WriteBuffer::WriteBuffer(const Attributes& attributes, Version epoch, WriteMemor
 
 WriteBuffer::~WriteBuffer() {
   memory_.dirty_bytes -= dirty_bytes_;
-  memory_.dirty_payload_bytes -= dirty_payload_bytes_;
+  for (uint64_t index = committed_index_; index < GetEndIndex(); ++index) {
+    memory_.RemoveDirtyPayload(GetPiece(index).user_id, GetPiece(index).size);
+  }
   memory_.committed_bytes -= committed_bytes_;
   memory_.freed.NotifyAll();
 }
@@ -95,8 +101,7 @@ void WriteBuffer::StoreBytes(Piece& piece, uint64_t offset, Buffer data) {
   }
   dirty_bytes_ += piece.storage.size() - previous_capacity;
   memory_.dirty_bytes += piece.storage.size() - previous_capacity;
-  dirty_payload_bytes_ += piece.size - previous_size;
-  memory_.dirty_payload_bytes += piece.size - previous_size;
+  memory_.dirty_payload_bytes[piece.user_id] += piece.size - previous_size;
 }
 
 bool WriteBuffer::WouldHideAuditedChange(const SetAttributes& change) const {
@@ -201,8 +206,7 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
     const size_t capacity = GetPiece(committed_index_).storage.size();
     dirty_bytes_ -= capacity;
     memory_.dirty_bytes -= capacity;
-    dirty_payload_bytes_ -= GetPiece(committed_index_).size;
-    memory_.dirty_payload_bytes -= GetPiece(committed_index_).size;
+    memory_.RemoveDirtyPayload(GetPiece(committed_index_).user_id, GetPiece(committed_index_).size);
     committed_bytes_ += capacity;
     memory_.committed_bytes += capacity;
   }

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "base/buffer.h"
 #include "client/buffer_allowance.h"
@@ -18,8 +19,10 @@ namespace rowan {
 
 // The memory of all buffers of one client.
 struct WriteMemory {
+  void RemoveDirtyPayload(uint32_t user_id, size_t byte_count);
+
   size_t dirty_bytes = 0;
-  size_t dirty_payload_bytes = 0;  // The part of `dirty_bytes` that holds data.
+  std::map<uint32_t, size_t> dirty_payload_bytes;  // The part of `dirty_bytes` that holds data, by user id.
   size_t committed_bytes = 0;
   WaitQueue freed;
 };
@@ -138,7 +141,6 @@ class WriteBuffer {
   uint64_t attributes_end_index_ = 0;  // One past the last piece with UnsavedChanges::has_attributes.
   size_t committed_bytes_ = 0;
   size_t dirty_bytes_ = 0;
-  size_t dirty_payload_bytes_ = 0;
   size_t held_back_bytes_ = 0;  // Written since `flush_index_` last advanced.
   size_t in_flight_bytes_ = 0;
   size_t in_flight_count_ = 0;

@@ -63,5 +63,17 @@ TEST_F(ServerPoolTest, LeavesAGatewayThatRefusesAllReads) {
   EXPECT_EQ(pool_.current_address(), endpoints_[1].address);
 }
 
+TEST_F(ServerPoolTest, BacklogOfOneUserDelaysNoOtherUser) {
+  for (const auto get_window : {&ServerPool::upload_window, &ServerPool::download_window}) {
+    current_task_user_id = 1000;
+    TransferWindow::Transfer backlog((pool_.*get_window)(), 4 * kMiB);
+    EXPECT_TRUE(backlog.TryStart());
+    EXPECT_FALSE(TransferWindow::Transfer((pool_.*get_window)(), kKiB).TryStart());
+    current_task_user_id = 1001;
+    EXPECT_TRUE(TransferWindow::Transfer((pool_.*get_window)(), kKiB).TryStart());
+  }
+  current_task_user_id = kUnknownUserId;
+}
+
 }  // namespace
 }  // namespace rowan
