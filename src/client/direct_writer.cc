@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/log.h"
 #include "payload/erasure_code.h"
 #include "payload/placement.h"
 
@@ -47,6 +48,12 @@ std::optional<ObjectRange> DirectWriter::TryUpload(const BufferList& data) {
                         MakeCodedPlacement(placement_group, stores.size() - kParityFragmentCount, data.size())};
   Result<std::vector<Buffer>> fragments = EncodeForMembers(object, data);
   if (!fragments.ok()) {
+    return std::nullopt;
+  }
+  // No server sees all fragments, so wrong parity would show only after the loss of a store.
+  if (const Status status = VerifyParity(object, *fragments); !status.ok()) {
+    LogWarning("this host has computed wrong parity, so it writes through the gateway; check its memory: {}", status);
+    RecordFailure();
     return std::nullopt;
   }
   for (size_t index = 0; index < stores.size(); ++index) {

@@ -108,6 +108,18 @@ Result<std::vector<Buffer>> EncodeForMembers(const ObjectId& object, BufferList 
   return fragments;
 }
 
+Status VerifyParity(const ObjectId& object, std::span<const Buffer> fragments) {
+  const IndexRange rows{0, object.placement.fragment_block_count()};
+  std::vector<FragmentRows> sources;
+  for (uint32_t index = kParityFragmentCount; index < fragments.size(); ++index) {
+    const ObjectId fragment = GetStoredId(object, index);
+    ROWAN_ASSIGN_OR_RETURN(Buffer bytes,
+                           IsParity(fragment) ? ExtractRows(fragment, rows, fragments[index]) : fragments[index]);
+    sources.push_back({index, std::move(bytes)});
+  }
+  return DecodeRows(object, {0, rows}, sources).status();
+}
+
 size_t GetStoredSize(const ObjectId& stored, size_t object_bytes) {
   if (!stored.placement.is_coded()) return object_bytes;
   return stored.placement.fragment_block_count() * (IsParity(stored) ? kEncodedBlockBytes : kChecksumBlockBytes);

@@ -40,6 +40,9 @@ Placement MakeCodedPlacement(PlacementGroupId group, uint32_t data_fragment_coun
 // kInvalidArgument unless `data` has 1 to kMaxObjectBytes bytes, and a coded `object` has the placement for that size.
 Result<std::vector<Buffer>> EncodeForMembers(const ObjectId& object, BufferList data);
 
+// kCorrupt unless a data fragment can be decoded with both parity fragments. `fragments` are from EncodeForMembers.
+Status VerifyParity(const ObjectId& object, std::span<const Buffer> fragments);
+
 // The size, without its own checksums, of the copy or fragment `stored` of an object of `object_bytes`.
 size_t GetStoredSize(const ObjectId& stored, size_t object_bytes);
 
