@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kResolutionRetryDelay = 50ms;
 constexpr Duration kCloseTimeout = 3s;
+constexpr size_t kMaxConcurrentReclaimCount = 64;
 // A client that is killed forgets what it has seen in at most this time, and so accepts a backup from that period.
 constexpr Duration kMinFloorSaveInterval = 1s;
 
@@ -179,10 +180,29 @@ std::vector<InodeId> SessionKeeper::ListLockedInodes() const {
 // An inode leaves `locked_inodes_` only at the end, so that a cancelled attempt is repeated in full.
 Task<> SessionKeeper::ReclaimLocks(Session& successor, SessionId expired_session) {
   std::set<InodeId> reclaimed_inodes;
-  for (const InodeId inode : ListLockedInodes()) {
-    const auto result = co_await successor.Mutate(SetLock{.inode = inode, .expired_session = expired_session});
-    if (result.ok()) reclaimed_inodes.insert(inode);
-    if (!result.ok() && result.code() != ErrorCode::kStale) break;
+  std::vector<InodeId> remaining_inodes = ListLockedInodes();
+  const auto reclaim_remaining_locks = [&]() -> Task<> {
+    while (!remaining_inodes.empty()) {
+      const InodeId inode = remaining_inodes.back();
+      remaining_inodes.pop_back();
+      const auto result = co_await successor.Mutate(SetLock{.inode = inode, .expired_session = expired_session});
+      if (result.ok()) reclaimed_inodes.insert(inode);
+      if (!result.ok() && result.code() != ErrorCode::kStale) remaining_inodes.clear();
+    }
+  };
+  // RunRenewals does not know the successor yet. This report gives up no inode.
+  const auto renew_successor = [&]() -> Task<> {
+    while (true) {
+      co_await pool_.runtime().Sleep(options_.renewal_interval / 2);
+      std::ignore = co_await pool_.Call(RenewSessionRequest{{volume_.id, successor.id(), Version()}});
+    }
+  };
+  if (!remaining_inodes.empty()) {
+    TaskGroup renewals;
+    TaskGroup reclaimers;
+    renewals.Spawn(renew_successor());
+    for (size_t index = 0; index < kMaxConcurrentReclaimCount; ++index) reclaimers.Spawn(reclaim_remaining_locks());
+    co_await reclaimers.Join();
   }
   for (const InodeId inode : ListLockedInodes()) {
     if (reclaimed_inodes.contains(inode)) continue;

@@ -40,8 +40,12 @@ def test_lock_of_another_host_stops_reads_and_writes(shots_cluster, mounts):
         client.write_file("scene", b"first")
         with open(mounts[1] / "scene", "r+b") as file:
             fcntl.lockf(file, fcntl.LOCK_EX)
-            for command in ("get scene download", "put upload scene"):
-                assert "NT_STATUS_FILE_LOCK_CONFLICT" in client.try_run(command).stdout
+            assert "NT_STATUS_FILE_LOCK_CONFLICT" in client.try_run("get scene download").stdout
+            assert "NT_STATUS_SHARING_VIOLATION" in client.try_run("put upload scene").stdout
+            assert os.pread(file.fileno(), 100, 0) == b"first"
+            # An empty file needs no truncation, so smbd itself refuses the write.
+            file.truncate(0)
+            assert "NT_STATUS_FILE_LOCK_CONFLICT" in client.try_run("put upload scene").stdout
         client.write_file("scene", b"second")
         assert (mounts[1] / "scene").read_bytes() == b"second"
 

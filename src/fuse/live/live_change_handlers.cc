@@ -1,5 +1,7 @@
 // The entry points of the requests that change a file through a writable handle. Each runs its whole handler in
 // OpenFile::RunChange, so that no error path and no cancellation can omit the file's mark (I17).
+#include <cerrno>
+
 #include "fuse/live/live_file_system.h"
 
 namespace rowan {
@@ -32,8 +34,26 @@ Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_
 Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
                                                 fuse_file_info file) {
   Task<Status> handler = ChangeAttributes(request, node, values, mask, file);
-  if ((mask & FUSE_SET_ATTR_SIZE) == 0 || file.fh == 0 || !IsOpenForWriting(InodeId(node))) return handler;
-  return RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kTruncation, std::move(handler));
+  if ((mask & FUSE_SET_ATTR_SIZE) == 0 || file.fh == 0 || !IsOpenForWriting(InodeId(node))) co_return co_await handler;
+  const Status status = co_await CheckSambaTruncation(node, fuse_req_ctx(request)->pid, values.st_size);
+  if (status.code == ErrorCode::kWouldBlock) co_return ReplyError(request, ETXTBSY);  // A sharing violation in SMB.
+  ROWAN_CO_RETURN_IF_ERROR(status);
+  co_return co_await RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kTruncation, std::move(handler));
+}
+
+// To overwrite a file, smbd empties it, and only then refuses the writes that conflict with a lock.
+Task<Status> LiveFileSystem::CheckSambaTruncation(fuse_ino_t node, pid_t thread_id, uint64_t size) {
+  const auto file = FindOpenFile(node);
+  const pid_t process_id = inspector().FindProcess(thread_id);
+  if (process_id == 0 || !inspector().ListSambaSockets(process_id) ||
+      file->ListLockingProcesses().contains(process_id) || client_.mutation_journal().HasInheritedMutation()) {
+    co_return Status{};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await FetchAttributes(file->inode()));
+  if (attributes.size <= size) co_return Status{};
+  const FileLock removed_range{.type = LockType::kExclusive, .first_offset = size, .last_offset = attributes.size - 1};
+  ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict, co_await file->TestLock(removed_range));
+  co_return conflict.type == LockType::kUnlocked ? Status{} : MakeError(ErrorCode::kWouldBlock);
 }
 
 }  // namespace rowan

@@ -14,6 +14,16 @@ constexpr uint64_t kMaxCopyBytes = kGiB;
 // RWF_NOAPPEND, which is newer than Debian 12's headers.
 constexpr int kNoAppendFlag = 0x20;
 
+// Any process that maps the file can use the page that `thread_id` faults in, without a request of its own.
+Task<bool> MayBeMappedForWriting(CallerInspector& inspector, pid_t thread_id, const OpenFile& file, uint64_t node) {
+  if (co_await inspector.MayHaveSharedWritableMapping(thread_id, node)) co_return true;
+  for (const pid_t process_id : file.ListLockingProcesses()) {
+    if (process_id == thread_id || inspector.HasExited(process_id)) continue;
+    if (co_await inspector.MayHaveSharedWritableMapping(process_id, node)) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 void LiveFileSystem::StartServing() {
@@ -91,7 +101,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
     open_file->RecordPageFault(thread_id, handle);
     open_file->MarkPageCached();
     if (open_file->needs_mapping_lock() &&
-        co_await inspector().MayHaveSharedWritableMapping(thread_id, nodes_.GetNode(inode))) {
+        co_await MayBeMappedForWriting(inspector(), thread_id, *open_file, nodes_.GetNode(inode))) {
       ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
     }
     if (open_file->has_writable_handles()) {

@@ -125,6 +125,9 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
                                   fuse_file_info file);
 
+  // kWouldBlock if `thread_id` is smbd, and its truncation to `size` would remove bytes that another has locked.
+  Task<Status> CheckSambaTruncation(fuse_ino_t node, pid_t thread_id, uint64_t size);
+
   // Data: live_data_handlers.cc.
   Task<> RecordExtension(fuse_ino_t node);
   // As Kernel::InvalidateContent.

@@ -20,6 +20,9 @@ constexpr Duration kMaxFinishDelay = 5ms;
 constexpr Duration kMaxContinuedMarkAge = 100ms;
 // The other host may be waiting for a lock of this one.
 constexpr Duration kMappingLockTimeout = 30s;
+// A host with an exclusive lock gets this long to map the file first, because it would wait for this one with that
+// lock.
+constexpr Duration kMaxMappingDeferral = 3s;
 
 bool MaySucceedLater(const Status& status) {
   return IsRetryable(status.code) || status.code == ErrorCode::kOutcomeUnknown || status.code == ErrorCode::kFenced;
@@ -47,6 +50,12 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     for (const pid_t thread_id : state_.writers.mapper_thread_ids) unclosed_writers_.AddMapper(thread_id, handle);
   }
   if (!has_writable_handles()) BeginClose();
+  // A predecessor of release 0.3 has recorded no ranges.
+  for (const auto& [holder, handle] : state_.lock_handles) {
+    if (HasLockRange(holder)) continue;
+    state_.lock_ranges.push_back({.type = LockType::kShared, .is_flock = holder.second, .owner = holder.first});
+  }
+  if (has_pending_unlocks()) StartUnlocks({});
 }
 
 void OpenFile::RetainState() {
@@ -75,7 +84,10 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   state_.failed_handles.erase(handle);
   if (was_writable && unclosed_writers_.RecordRelease(handle)) RecordFailure(UnfinishedCause::kWriterKilled);
   if (!has_writable_handles()) BeginClose();
-  while (MaySucceedLater(co_await RemoveHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
+  for (const auto& [holder, lock_handle] : state_.lock_handles) {
+    if (lock_handle == handle) QueueUnlock(MakeUnlock(holder));
+  }
+  while (MaySucceedLater(co_await CommitUnlocks())) co_await runtime_.Sleep(kRetryInterval);
   if (was_writable && has_pending_close_) co_await client_.WaitForNextMutation(kMaxFinishDelay);
   while (has_pending_close_) {
     const Status status = co_await Finish();
@@ -88,17 +100,6 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
   if (!has_handles()) client_.ForgetLocks(inode());
   RetainState();
-}
-
-Task<Status> OpenFile::RemoveHandleLocks(uint64_t handle) {
-  const auto permit = co_await lock_mutex_.Acquire();
-  for (const auto& [holder, lock_handle] : std::map(state_.lock_handles)) {
-    if (lock_handle != handle) continue;
-    const Status status = co_await RemoveHolderLocks(holder);
-    if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode(), status);
-    if (MaySucceedLater(status)) co_return status;
-  }
-  co_return Status{};
 }
 
 Task<> OpenFile::BeginChange(pid_t thread_id) {
@@ -264,26 +265,53 @@ Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool
 }
 
 Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
+  const LockHolder holder{lock.owner, lock.is_flock};
+  if (lock.type == LockType::kUnlocked) {
+    if (!state_.lock_handles.contains(holder)) co_return Status{};
+    QueueUnlock(lock);
+    co_return co_await CommitUnlocks();
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await CommitUnlocks());
+  const Status status = co_await AddLock(lock, handle);
+  // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
+  if (status.code == ErrorCode::kWouldBlock && lock.is_flock) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await SetLock(MakeUnlock(holder), handle));
+  }
+  co_return status;
+}
+
+Task<Status> OpenFile::AddLock(FileLock lock, uint64_t handle) {
   const auto permit = co_await lock_mutex_.Acquire();
   const LockHolder holder{lock.owner, lock.is_flock};
-  const bool was_holder = state_.lock_handles.contains(holder);
-  if (lock.type == LockType::kUnlocked) {
-    if (!was_holder) co_return Status{};
-    if (lock.first_offset == 0 && lock.last_offset == kMaxFileBytes) co_return co_await RemoveHolderLocks(holder);
-  }
   // What a lock has guarded is saved before an unlock or a downgrade. An error stays for fsync and close.
   if (lock.type != LockType::kExclusive) std::ignore = co_await Flush();
   // Recorded first, because a request that fails or is cancelled may still apply.
+  FileLock range = lock;
+  range.type = LockType::kShared;
+  LockList previous_ranges = std::exchange(state_.lock_ranges, ChangeLocks(state_.lock_ranges, range));
   state_.lock_handles[holder] = handle;
   RetainState();
   const Status status = co_await CommitLock(lock);
   if (status.ok()) lock_changed_.NotifyAll();
-  if (status.code == ErrorCode::kWouldBlock) {
-    if (!was_holder) state_.lock_handles.erase(holder);
-    // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
-    if (was_holder && lock.is_flock) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveHolderLocks(holder));
+  if (status.code == ErrorCode::kWouldBlock || status.code == ErrorCode::kNoSpace) {
+    state_.lock_ranges = std::move(previous_ranges);
+    if (!HasLockRange(holder)) state_.lock_handles.erase(holder);
+    RetainState();
   }
   co_return status;
+}
+
+bool OpenFile::HasLockRange(LockHolder holder) const {
+  return std::ranges::any_of(state_.lock_ranges,
+                             [&](const FileLock& range) { return LockHolder(range.owner, range.is_flock) == holder; });
+}
+
+std::set<pid_t> OpenFile::ListLockingProcesses() const {
+  std::set<pid_t> process_ids;
+  for (const FileLock& range : state_.lock_ranges) {
+    if (range.process_id != 0) process_ids.insert(static_cast<pid_t>(range.process_id));
+  }
+  return process_ids;
 }
 
 Task<Status> OpenFile::CommitLock(FileLock lock) {
@@ -295,16 +323,19 @@ Task<Status> OpenFile::CommitLock(FileLock lock) {
 }
 
 Task<Status> OpenFile::AcquireMappingLock() {
-  const FileLock lock{.type = LockType::kMapping};
   const TimePoint deadline = runtime_.Now() + kMappingLockTimeout;
+  const TimePoint deferral_deadline = runtime_.Now() + kMaxMappingDeferral;
   while (true) {
+    const bool is_deferring = runtime_.Now() < deferral_deadline;
+    const FileLock lock{.type = LockType::kMapping, .owner = is_deferring ? kDeferringMappingOwner : 0};
     {
       const auto permit = co_await lock_mutex_.Acquire();
       const Status status = needs_mapping_lock() ? co_await CommitLock(lock) : Status{};
       if (status.code != ErrorCode::kWouldBlock) co_return status;
     }
     const auto is_overdue = [&] { return runtime_.Now() > deadline; };
-    const Status status = co_await WaitForLock(lock, [&] { return !needs_mapping_lock() || is_overdue(); });
+    const Status status = co_await WaitForLock(
+        lock, [&] { return !needs_mapping_lock() || runtime_.Now() > (is_deferring ? deferral_deadline : deadline); });
     if (is_overdue()) co_return MakeError(ErrorCode::kIoError, "another host has locked and mapped inode {}", inode());
     if (status.code != ErrorCode::kInterrupted) ROWAN_CO_RETURN_IF_ERROR(status);
   }
@@ -325,21 +356,58 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
   }
 }
 
-Task<Status> OpenFile::RemoveProcessLocks(uint64_t owner) {
-  const LockHolder holder{owner, false};
-  if (!state_.lock_handles.contains(holder)) co_return Status{};
-  const auto permit = co_await lock_mutex_.Acquire();
-  co_return co_await RemoveHolderLocks(holder);
+Task<Status> OpenFile::RemoveProcessLocks(uint64_t owner) { return SetLock(MakeUnlock({owner, false}), /*handle=*/0); }
+
+void OpenFile::QueueUnlock(const FileLock& unlock) {
+  state_.pending_unlocks.push_back(unlock);
+  RetainState();
 }
 
-Task<Status> OpenFile::RemoveHolderLocks(LockHolder holder) {
-  std::ignore = co_await Flush();
-  const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
-  ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
-  state_.lock_handles.erase(holder);
-  if (state_.lock_handles.empty()) client_.ForgetLocks(inode());
-  RetainState();
-  lock_changed_.NotifyAll();
+Task<Status> OpenFile::CommitUnlocks() {
+  if (!has_pending_unlocks()) co_return Status{};
+  const Future<Status> result;
+  StartUnlocks(result);
+  co_return co_await result.Get();
+}
+
+// The unlocks belong to no request, so none ends with its caller.
+void OpenFile::StartUnlocks(Future<Status> first_result) {
+  const uint64_t request_id = std::exchange(current_task_context, 0);
+  unlocks_.Spawn(RunUnlocks(std::move(first_result)));
+  current_task_context = request_id;
+}
+
+Task<> OpenFile::RunUnlocks(Future<Status> first_result) {
+  const Status status = co_await TryUnlocks();
+  first_result.Set(status);
+  if (!has_pending_unlocks() || status.ok() || std::exchange(is_repeating_unlocks_, true)) co_return;
+  LogWarning("cannot release a lock on inode {} yet: {}", inode(), status);
+  while (has_pending_unlocks()) {
+    co_await runtime_.Sleep(kRetryInterval);
+    std::ignore = co_await TryUnlocks();
+  }
+  is_repeating_unlocks_ = false;
+}
+
+Task<Status> OpenFile::TryUnlocks() {
+  const auto permit = co_await lock_mutex_.Acquire();
+  while (has_pending_unlocks()) {
+    const FileLock unlock = state_.pending_unlocks.front();
+    std::ignore = co_await Flush();  // As in AddLock.
+    const Status status = co_await CommitLock(unlock);
+    const bool is_unlocked = status.ok() || (status.code == ErrorCode::kStale && !IsVolumeDeleted(status));
+    // An unlock that would split a range beyond the limit on locks has failed for good.
+    const bool is_refused = status.code == ErrorCode::kNoSpace && unlock.first_offset > 0;
+    if (!is_unlocked && !is_refused) co_return status;
+    state_.pending_unlocks.erase(state_.pending_unlocks.begin());
+    if (is_unlocked) state_.lock_ranges = ChangeLocks(std::move(state_.lock_ranges), unlock);
+    if (const LockHolder holder{unlock.owner, unlock.is_flock}; !HasLockRange(holder))
+      state_.lock_handles.erase(holder);
+    if (state_.lock_handles.empty()) client_.ForgetLocks(inode());
+    RetainState();
+    lock_changed_.NotifyAll();
+    if (is_refused) co_return status;
+  }
   co_return Status{};
 }
 

@@ -9,6 +9,7 @@
 #include "fuse/caller/unclosed_writers.h"
 #include "fuse/caller/writer_processes.h"
 #include "fuse/device/kernel.h"
+#include "rpc/schema/lock_list.h"
 
 namespace rowan {
 
@@ -91,7 +92,12 @@ class OpenFile {
   // Waits while another host has the file locked and mapped: see LockType::kMapping.
   Task<Status> AcquireMappingLock();
 
-  // kWouldBlock on a conflict.
+  // The processes that may hold a lock, as far as their ids are known.
+  std::set<pid_t> ListLockingProcesses() const;
+  // While true, this object must be kept, because it repeats them.
+  bool has_pending_unlocks() const { return !state_.pending_unlocks.empty(); }
+
+  // kWouldBlock on a conflict. An unlock that fails or is cancelled is repeated until it commits.
   Task<Status> SetLock(FileLock lock, uint64_t handle);
   Task<Result<FileLock>> TestLock(FileLock lock);
   // Completes when `lock` has no conflict, or with kInterrupted once `is_interrupted` returns true.
@@ -115,6 +121,8 @@ class OpenFile {
     static constexpr size_t kBaseFieldCount = 6;
     std::set<uint64_t> failed_handles;
     std::map<uint64_t, ErrorCode> page_write_errors;  // By handle.
+    LockList lock_ranges;                             // What each of `lock_handles` may hold, always as kShared.
+    std::vector<FileLock> pending_unlocks;            // In order.
   };
 
   // Call it after each change of `state_`.
@@ -123,10 +131,17 @@ class OpenFile {
   void RecordProvisionalFailure(UnfinishedCause cause);
   // Call it when no writable handle is left.
   void BeginClose();
-  Task<Status> RemoveHandleLocks(uint64_t handle);
-  // These require `lock_mutex_`.
+  static FileLock MakeUnlock(LockHolder holder) { return {.is_flock = holder.second, .owner = holder.first}; }
+  bool HasLockRange(LockHolder holder) const;
+  Task<Status> AddLock(FileLock lock, uint64_t handle);
+  // Requires `lock_mutex_`.
   Task<Status> CommitLock(FileLock lock);
-  Task<Status> RemoveHolderLocks(LockHolder holder);
+  void QueueUnlock(const FileLock& unlock);
+  // Returns the result of one attempt at all pending unlocks. Further ones follow in the background.
+  Task<Status> CommitUnlocks();
+  void StartUnlocks(Future<Status> first_result);
+  Task<> RunUnlocks(Future<Status> first_result);
+  Task<Status> TryUnlocks();
 
   Runtime& runtime_;
   CallerInspector& inspector_;
@@ -150,7 +165,9 @@ class OpenFile {
   Semaphore lock_mutex_{1};
   LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
+  bool is_repeating_unlocks_ = false;
   TaskGroup closes_;
+  TaskGroup unlocks_;
 };
 
 }  // namespace rowan

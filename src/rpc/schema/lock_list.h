@@ -12,6 +12,8 @@ namespace rowan {
 using LockList = std::vector<FileLock>;
 
 inline constexpr size_t kMaxLocksPerList = 4096;
+// The owner in a request for kMapping that also conflicts with other sessions' exclusive locks.
+inline constexpr uint64_t kDeferringMappingOwner = 1;
 
 Status ValidateLock(const FileLock& lock);
 // Returns a lock in the caller's own session that conflicts with `lock`, or one of type kUnlocked.

@@ -58,12 +58,21 @@ std::optional<HeldLease> FindDelegation(const InodeLocks& locks) {
 }
 
 // Returns a lock of type kUnlocked if there is no conflict. Requires that there is no delegation.
-FileLock FindConflict(const InodeLocks& locks, SessionId session, const FileLock& lock) {
+// With `orders_mappings`, a session with an exclusive lock never comes to wait for another's kMapping by chance.
+FileLock FindConflict(const InodeLocks& locks, SessionId session, const FileLock& lock, bool orders_mappings) {
   const bool is_first_lock = !locks.by_open_session.contains(session);
   for (const auto& [holder, held_locks] : locks.by_open_session) {
     const FileLock conflict = holder == session ? FindConflictInSession(held_locks, lock)
                                                 : FindConflictWithSession(held_locks, lock, is_first_lock);
     if (conflict.type != LockType::kUnlocked) return conflict;
+    if (!orders_mappings || holder == session) continue;
+    for (const FileLock& held : held_locks) {
+      if (held.type == LockType::kMapping && lock.type == LockType::kExclusive) return held;
+      if (held.type == LockType::kExclusive && lock.type == LockType::kMapping &&
+          lock.owner == kDeferringMappingOwner) {
+        return held;
+      }
+    }
   }
   return {};
 }
@@ -121,7 +130,8 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
     DeleteLockRecord(volume, operation.inode, context.session);
     locks.by_open_session.clear();
   }
-  if (const FileLock conflict = FindConflict(locks, context.session, lock); conflict.type != LockType::kUnlocked) {
+  if (const FileLock conflict = FindConflict(locks, context.session, lock, context.feature_version >= kFeatureVersion4);
+      conflict.type != LockType::kUnlocked) {
     return MakeError(ErrorCode::kWouldBlock, "inode {} is locked at offsets {} to {}", operation.inode,
                      conflict.first_offset, conflict.last_offset);
   }
@@ -162,7 +172,7 @@ Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query) {
   ROWAN_RETURN_IF_ERROR(volume.LoadInode(query.inode));
   const InodeLocks locks = LoadLocks(volume, query.inode);
   if (FindDelegation(locks)) return Answer(locks.by_open_session.begin()->second.front());
-  return Answer(FindConflict(locks, query.session, query.lock));
+  return Answer(FindConflict(locks, query.session, query.lock, /*orders_mappings=*/true));
 }
 
 void RemoveSessionLocks(const OperationContext& context, SessionId session) {
