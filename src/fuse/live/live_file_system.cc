@@ -188,7 +188,8 @@ Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::
   const InodeId inode(node);
   // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
   if (IsAclName(name) && !kernel_cache_.TryKeepAcl(inode)) {
-    co_await kernel_permissions_.WaitForUpdate(inode);
+    // An update enters the mount point, for which the kernel may need the root's ACL.
+    if (!connection().IsRefreshThread(caller.thread_id())) co_await kernel_permissions_.WaitForUpdate(inode);
     if (const std::optional<Attributes> file = page_cache_.FindLastAttributes(inode)) {
       co_await page_cache_.PreparePartialReply(*file);  // Waits until no short read depends on the attributes.
     }
@@ -207,8 +208,15 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   }
   const bool is_by_path = resolver_.HasLookedUpFile(thread_id, InodeId(node));
   const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread_id, InodeId(node));
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
-                            co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check));
+  Result<Attributes> answer = co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check);
+  // The kernel opens a FIFO without a request, so nothing keeps a removed one in the volume.
+  if (const KernelPermissions::Entry* const entry =
+          answer.code() == ErrorCode::kStale ? kernel_permissions_.Find(InodeId(node)) : nullptr;
+      entry != nullptr && S_ISFIFO(entry->attributes.mode)) {
+    answer = entry->attributes;
+    answer->link_count = 0;
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(answer));
   if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   if (co_await page_cache_.WaitForSizeChange(attributes)) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), false));

@@ -58,6 +58,7 @@ auto VolumeListFileSystem::ResolveName(std::string name) -> Task<Result<KnownNam
 }
 
 Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*directory*/, std::string name) {
+  is_root_checked_ = true;
   // Programs probe every directory for names such as ".git", which no volume can have.
   if (name.starts_with('.')) {
     co_return MakeError(ErrorCode::kNotFound);
@@ -102,7 +103,7 @@ Task<Status> VolumeListFileSystem::FetchVolumes() {
   for (const VolumeInfo& volume : listed_volumes_) {
     listing += fmt::format("{} {}/", volume.id, volume.name);
   }
-  if (RecordListing(root_attributes_, listing, runtime().GetWallTime())) {
+  if (RecordListing(root_attributes_, listing, runtime().GetWallTime()) && is_root_checked_) {
     connection().InvalidateAttributes(FUSE_ROOT_ID);
   }
   co_return Status{};
@@ -117,13 +118,21 @@ Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t 
       refreshes_.Spawn(RefreshRootTimes(result));
       std::ignore = co_await RunWithTimeout(runtime(), kRefreshTimeout, result.Get());
     }
-    co_return ReplyAttributes(request, root_attributes_, node, ConvertToSeconds(kRootAttributeTimeout));
+    co_return ReplyAttributes(request, root_attributes_, node,
+                              is_root_checked_ ? ConvertToSeconds(kRootAttributeTimeout) : 0);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 
+// The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
+Task<Status> VolumeListFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
+  if (node != FUSE_ROOT_ID && IsAclName(name)) connection().InvalidateAttributes(node);
+  return FileSystem::GetXattr(request, node, std::move(name), capacity);
+}
+
 Task<Status> VolumeListFileSystem::ReadDirectory(fuse_ino_t node, DirectoryReply reply) {
+  is_root_checked_ = true;
   if (reply.is_first() || listed_volumes_.empty()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await FetchVolumes());
   }

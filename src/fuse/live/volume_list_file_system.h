@@ -29,9 +29,13 @@ class VolumeListFileSystem final : public FileSystem {
   Task<Status> FetchVolumes();
   Task<> RefreshRootTimes(Future<Status> result);
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
+  Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
   Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) override;
 
   ServerPool& pool_;
+  // Set by a request that follows a permission check of the root. Until then the kernel may lack the root's mode, and
+  // would refuse a caller whose GETATTR reply an invalidation has overtaken.
+  bool is_root_checked_ = false;
   VolumeTable& volumes_;
   Attributes root_attributes_;
   absl::flat_hash_map<std::string, KnownName> known_names_;
