@@ -31,6 +31,6 @@ vote before there is a leader to ask.
 
 ## Known limits
 
-- A revoked server is cut off from the catalog, so it does not learn of its own revocation. A host hears of it from the
-  server that it fails over to, within 30 s, and a newly started host may first reach the revoked one.
+- A revoked server stops serving hosts when the catalog refuses its handshake. One that cannot reach the catalog serves
+  on, until a host hears of the revocation from another server.
 - Hosts of version 0.1 check nothing.

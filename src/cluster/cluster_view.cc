@@ -1,6 +1,7 @@
 #include "cluster/cluster_view.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/log.h"
 #include "cluster/grant_table.h"
@@ -42,6 +43,9 @@ struct ReplicatedState {
   GatewayLoads gateway_loads;
   // What a gateway had looked up before its start. It is used only until the catalog has answered.
   std::shared_ptr<const SavedVolumes> initial_volumes = std::make_shared<SavedVolumes>();
+  // Set from the catalog's refusal of this node's certificate until a heartbeat succeeds. Such a node would never learn
+  // of a revocation, not even of its own, so it serves no host.
+  std::shared_ptr<std::atomic<bool>> is_rejected = std::make_shared<std::atomic<bool>>(false);
   std::shared_ptr<ClientThrottle> client_throttle = std::make_shared<ClientThrottle>();
 };
 
@@ -70,6 +74,8 @@ struct ClusterView::State : ReplicatedState {
   Result<VolumeInfo> SaveVolume(Result<VolumeInfo> volume);
 
   Task<> RunHeartbeats();
+  void UpdateRejection(const Status& heartbeat_status);
+  Status CheckNotRejected() const;
   NodeReport CreateReport() const;
   Task<Status> SendHeartbeat();
   Status ApplyHeartbeatResponse(const HeartbeatResponse& response, TimePoint send_time);
@@ -150,6 +156,7 @@ void ClusterView::State::RegisterHandlers() {
   rpc_server.Register<ListServersRequest>(
       [this](const PeerIdentity&, ListServersRequest request) -> Task<Result<ServerList>> {
         if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
+        ROWAN_CO_RETURN_IF_ERROR(CheckNotRejected());
         co_return ListServers(request);
       });
   rpc_server.Register<AnnounceCatalogRequest>(
@@ -239,6 +246,7 @@ Task<> ClusterView::State::RunHeartbeats() {
     if (!status.ok() && previous_status.ok()) LogInfo("no contact with the catalog: {}", status);
     if (status.ok() && !previous_status.ok()) LogInfo("contact with the catalog is established");
     previous_status = status;
+    UpdateRejection(status);
 
     interval =
         IsClusterStarting() ? std::min(interval * 5 / 4, options.heartbeat_interval) : options.heartbeat_interval;
@@ -247,6 +255,24 @@ Task<> ClusterView::State::RunHeartbeats() {
     if (!is_heartbeat_requested) co_await WaitUntil(runtime, heartbeat_requested, deadline);
     if (const Duration delay = earliest_time - runtime.Now(); delay > 0s) co_await runtime.Sleep(delay);
   }
+}
+
+// One address proves nothing: it may lead to another cluster, or to a meta server whose own certificate has expired.
+void ClusterView::State::UpdateRejection(const Status& heartbeat_status) {
+  if (heartbeat_status.ok()) return is_rejected->store(false);
+  const std::vector<Address> members = GetMemberAddresses(topology, kCatalogGroup);
+  const size_t refusal_count = std::ranges::count_if(members, [&](const Address& member) {
+    return rpc_client.HasCertificateError(GetGroupClient(kCatalogGroup).GetLoopAddress(member));
+  });
+  if (2 * refusal_count > members.size() && !is_rejected->exchange(true)) {
+    LogWarning("the catalog does not accept this node's certificate, so this node serves no host: {}",
+               heartbeat_status);
+  }
+}
+
+Status ClusterView::State::CheckNotRejected() const {
+  if (!is_rejected->load(std::memory_order_relaxed)) return {};
+  return MakeError(ErrorCode::kUnavailable, "the catalog does not accept the certificate of {}", self.name);
 }
 
 NodeReport ClusterView::State::CreateReport() const {
@@ -472,6 +498,7 @@ Task<Result<VolumeInfo>> ClusterView::FindVolumeByName(std::string name) {
 
 Status ClusterView::CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name,
                                 Access access) const {
+  ROWAN_RETURN_IF_ERROR(state_->CheckNotRejected());
   if (peer.role != Role::kClient) return {};
   const Grant* grant = state_->grants.FindGrant(peer.name, scope, target_name);
   if (grant != nullptr && (grant->is_writable || access == Access::kRead)) return {};
@@ -496,6 +523,7 @@ bool ClusterView::HasVolumeRight(const PeerIdentity& peer, const std::string& vo
 }
 
 const Grant* ClusterView::FindVolumeGrant(const PeerIdentity& peer, const std::string& volume_name) const {
+  if (!state_->CheckNotRejected().ok()) return nullptr;  // The caller then gets the error from CheckAccess.
   return peer.role == Role::kClient ? state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name) : nullptr;
 }
 

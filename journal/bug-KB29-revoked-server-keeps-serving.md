@@ -1,0 +1,9 @@
+# A revoked site or gateway kept serving
+
+- **Found by:** an earlier model-run review; an independent model-run test reproduced it.
+- **Symptom:** It served releases and snapshots, also to clients that were revoked later.
+- **Cause:** Its topology froze when the catalog refused it, and it took that for a partition.
+- **Fix:** A node that a majority of the catalog refuses in the handshake serves no host until a heartbeat succeeds.
+  A timeout was rejected: opened releases must stay readable without a catalog.
+- **Cost:** An expired certificate of the node, or of most catalog members, has the same effect.
+- **Test:** `test_revoked_server_stops_serving_hosts`.
