@@ -43,6 +43,9 @@ enum class RecordKind : uint32_t {
   kMountedVolume,
   kPendingTruncation,
   kKernelSize,
+  kSnapshotPin,
+  kRemovedDirectory,
+  kWriteLease,
 };
 
 class RetainedRecord;

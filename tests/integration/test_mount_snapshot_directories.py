@@ -5,6 +5,7 @@ import fcntl
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -115,7 +116,39 @@ def test_open_file_survives_restarts_and_never_shows_another_snapshot(shots_clus
         fill_file(b"b")
         with open(old, "rb") as new_file:
             assert new_file.read(1) == b"b"
-        wait_until(is_stale, "the purged snapshot gives an error")
+        shots_cluster.run("gc")
+        for fault in (lambda: None, client.kill_server):
+            fault()
+            assert not any(is_stale() for _ in range(50))
+
+
+@pytest.mark.parametrize("is_all", [False, True], ids=["one volume", "all volumes"])
+def test_open_file_keeps_its_snapshot_until_it_is_closed(shots_cluster, is_all):
+    cluster = shots_cluster
+    client = cluster.mount("--all", "--idle-timeout", "0.1") if is_all else cluster.mount("shots")
+    root = client.path / "shots" if is_all else client.path
+    content = os.urandom(32 * MIB)
+    (root / "scene").write_bytes(content)
+    cluster.run("snapshot", "create", "shots", "monday")
+    (root / "scene").unlink()
+    with open(root / ".snapshots/monday/scene", "rb") as file:
+        directory = os.open(root / ".snapshots/monday", os.O_RDONLY)
+        client.kill_server()
+        time.sleep(2)  # Exceeds the idle times of the attachment and of the pin.
+        cluster.run("snapshot", "delete", "shots", "monday")
+        cluster.run("snapshot", "purge", "shots", "monday")
+        cluster.run("gc")
+        assert file.read() == content
+
+    def is_snapshot_gone():
+        try:
+            os.fstatvfs(directory)
+        except OSError as error:
+            return error.errno == errno.ESTALE
+        return False
+
+    wait_until(is_snapshot_gone, "the pin has ended")
+    os.close(directory)
 
 
 @requires_root

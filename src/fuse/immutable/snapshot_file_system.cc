@@ -1,5 +1,7 @@
 #include "fuse/immutable/snapshot_file_system.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/checksum.h"
 #include "fuse/immutable/virtual_directory.h"
 #include "fuse/live/permissions.h"
@@ -47,7 +49,9 @@ Status ReplyWithUncachedName(fuse_req_t request, fuse_entry_param entry) {
 }  // namespace
 
 SnapshotFileSystem::SnapshotFileSystem(FuseConnection& connection, ServerPool& pool)
-    : ImmutableFileSystem(connection, NodeIdTable(/*capacity=*/0)), pool_(pool) {
+    : ImmutableFileSystem(connection, NodeIdTable(/*capacity=*/0)),
+      pool_(pool),
+      pins_(connection.runtime(), connection.retained_memory()) {
   InheritNodes([&](View view) { return std::make_shared<ViewReader>(pool, view); });
 }
 
@@ -157,7 +161,19 @@ Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply 
 
 Task<Status> SnapshotFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, node, GetRequiredBits(file.flags)));
-  co_return co_await FileSystem::Open(request, node, file);
+  const Node* opened = FindNode(node);
+  if (opened == nullptr || !S_ISREG(opened->attributes.mode)) co_return co_await FileSystem::Open(request, node, file);
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
+  file.fh = current_task_context;  // The request's id, so a successor that repeats the request adds no second handle.
+  absl::Cleanup remove_handle = [&] { pins_.RemoveHandle(file.fh); };
+  ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddHandle(file.fh, location.reader->view()));
+  if (fuse_reply_open(request, &file) == 0) std::move(remove_handle).Cancel();
+  co_return Status{};
+}
+
+Task<Status> SnapshotFileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info file) {
+  pins_.RemoveHandle(file.fh);
+  co_return ReplySuccess(request);
 }
 
 Task<Status> SnapshotFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {

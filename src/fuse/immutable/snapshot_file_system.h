@@ -6,6 +6,7 @@
 #pragma once
 
 #include "fuse/immutable/immutable_file_system.h"
+#include "fuse/immutable/snapshot_pins.h"
 
 namespace rowan {
 
@@ -19,6 +20,7 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   // Replies to the LOOKUP of kSnapshotListName in `directory`, which the kernel knows as `directory_node`.
   Status ReplyWithSnapshotList(fuse_req_t request, const VolumeInfo& volume, InodeId directory,
                                fuse_ino_t directory_node);
+  SnapshotPins& pins() { return pins_; }
 
  private:
   // Empty unless `node` is a `.snapshots`.
@@ -33,9 +35,11 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
   Task<Status> ListSnapshots(NodeKey list_key, DirectoryReply reply);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
+  Task<Status> ReleaseFile(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
 
   ServerPool& pool_;
+  SnapshotPins pins_;
 };
 
 }  // namespace rowan

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/log.h"
+#include "fuse/immutable/snapshot_file_system.h"
 
 namespace rowan {
 namespace {
@@ -51,6 +52,8 @@ VolumeTable::VolumeTable(FuseConnection& connection, ServerPool& pool, SnapshotF
       options_(std::move(options)),
       client_options_(std::move(client_options)) {}
 
+VolumeTable::~VolumeTable() { snapshots_.pins().Stop(); }
+
 Task<Status> VolumeTable::Start() {
   for (RetainedRecord& record : connection_.retained_memory().TakeInheritedRecords(RecordKind::kMountedVolume)) {
     const auto state = record.Load<RetainedVolume>();
@@ -59,6 +62,7 @@ Task<Status> VolumeTable::Start() {
       ROWAN_CO_RETURN_IF_ERROR(co_await Attach(volume));
     }
   }
+  snapshots_.pins().Start(std::bind_front(&VolumeTable::FindClient, this));
   if (options_.has_all_volumes) {
     sweeps_.Spawn(RunSweeps());
   } else if (volumes_.empty()) {
@@ -173,6 +177,12 @@ Task<Status> VolumeTable::Attach(Volume& volume) {
   co_return Status{};
 }
 
+Task<Result<VolumeClient*>> VolumeTable::FindClient(VolumeId id) {
+  Volume& volume = volumes_.at(options_.has_all_volumes ? ChooseIndex(id) : 0);
+  while (!volume.attachment.file_system) ROWAN_CO_RETURN_IF_ERROR(co_await AdvanceAttachment(volume));
+  co_return volume.attachment.client.get();
+}
+
 Task<Status> VolumeTable::Detach(Volume& volume) {
   volume.state.is_attached = volume.needs_new_session = false;
   volume.record.Store(volume.state);
@@ -216,7 +226,8 @@ void VolumeTable::DetachIdleVolumes() {
     busy_indexes.insert(NodeMap::GetVolumeIndex(node));
   }
   for (Volume* volume : ListAttachedVolumes()) {
-    if (busy_indexes.contains(volume->state.index) || volume->flush_count > 0) {
+    if (busy_indexes.contains(volume->state.index) || volume->flush_count > 0 ||
+        snapshots_.pins().HasPins(volume->state.id)) {
       volume->idle_time = {};
     } else if ((volume->idle_time >= options_.idle_timeout || volume->needs_new_session) &&
                !volume->attachment.file_system->HasOpenFiles()) {
@@ -263,6 +274,7 @@ Task<Status> VolumeTable::FlushOpenFiles() {
 }
 
 Task<Status> VolumeTable::Shutdown() {
+  snapshots_.pins().Stop();
   sweeps_.Cancel();
   co_await JoinWithTimeout(connection_.runtime(), transitions_, kTransitionShutdownTimeout);
   transitions_.Cancel();

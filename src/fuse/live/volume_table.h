@@ -47,6 +47,7 @@ class VolumeTable {
   // `client_options` applies to every volume; the table sets its fields that name one.
   VolumeTable(FuseConnection& connection, ServerPool& pool, SnapshotFileSystem& snapshots, LiveMountOptions options,
               VolumeClientOptions client_options);
+  ~VolumeTable();
 
   // Takes over the predecessor's volumes without asking any server, or attaches the only volume.
   Task<Status> Start();
@@ -74,6 +75,8 @@ class VolumeTable {
   Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(Volume& volume);
   Task<Status> CheckClient(Volume& volume, VolumeClient& client);
   Task<Status> Attach(Volume& volume);
+  // Attaches the volume if necessary. The mount must have seen it.
+  Task<Result<VolumeClient*>> FindClient(VolumeId id);
   // Removes the attachment at once, and returns the task that closes it.
   Task<Status> Detach(Volume& volume);
   Task<> RunSweeps();
