@@ -41,8 +41,12 @@ class TreeComparison {
       ROWAN_CO_ASSIGN_OR_RETURN(root.new_entry, co_await new_reader_.RunQuery(GetAttributesQuery{kRootInode}));
     }
     CompareEntries(root_name, root);
-    while (!pending_directories_.empty()) {
+    while (!pending_directories_.empty() || !pending_xattrs_.empty()) {
       std::vector<Task<Status>> comparisons;
+      while (!pending_xattrs_.empty() && comparisons.size() < kMaxConcurrentDirectories) {
+        comparisons.push_back(CompareXattrs(std::move(pending_xattrs_.back())));
+        pending_xattrs_.pop_back();
+      }
       while (!pending_directories_.empty() && comparisons.size() < kMaxConcurrentDirectories) {
         comparisons.push_back(CompareDirectories(std::move(pending_directories_.back())));
         pending_directories_.pop_back();
@@ -63,6 +67,22 @@ class TreeComparison {
       has_more = !page.is_last;
     }
     co_return entries;
+  }
+
+  static Task<Result<std::map<std::string, std::string>>> ReadXattrs(ViewReader& reader, InodeId inode) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await reader.RunQuery(ListXattrsQuery{inode}));
+    std::map<std::string, std::string> xattrs;
+    for (const std::string& name : names) {
+      ROWAN_CO_ASSIGN_OR_RETURN(xattrs[name], co_await reader.RunQuery(GetXattrQuery{inode, name}));
+    }
+    co_return xattrs;
+  }
+
+  Task<Status> CompareXattrs(DirectoryPair directories) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto old_xattrs, co_await ReadXattrs(old_reader_, directories.old_inode));
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto new_xattrs, co_await ReadXattrs(new_reader_, directories.new_inode));
+    if (old_xattrs != new_xattrs) changes_.push_back({std::move(directories.path), PathChangeKind::kModified});
+    co_return {};
   }
 
   Task<Status> CompareDirectories(DirectoryPair directories) {
@@ -89,12 +109,20 @@ class TreeComparison {
       changes_.push_back({reported_path, old_entry ? PathChangeKind::kRemoved : PathChangeKind::kAdded});
     } else if (IsModified(*old_entry, *new_entry)) {
       changes_.push_back({reported_path, PathChangeKind::kModified});
+    } else if (is_directory && MayDifferInXattrs(*old_entry, *new_entry)) {
+      pending_xattrs_.push_back({reported_path, old_entry->inode, new_entry->inode});
     }
     if (!is_directory) return;
     const bool is_same_directory = old_entry && new_entry && old_entry->inode == new_entry->inode;
     if (is_same_directory && changed_directories_ && !changed_directories_->contains(new_entry->inode)) return;
     pending_directories_.push_back(
         {reported_path, old_entry ? old_entry->inode : InodeId(), new_entry ? new_entry->inode : InodeId()});
+  }
+
+  bool MayDifferInXattrs(const Attributes& old_entry, const Attributes& new_entry) const {
+    return (old_entry.has_xattrs || new_entry.has_xattrs) &&
+           (old_reader_.view().volume != new_reader_.view().volume || old_entry.inode != new_entry.inode ||
+            old_entry.change_time != new_entry.change_time);
   }
 
   bool IsModified(const Attributes& old_entry, const Attributes& new_entry) const {
@@ -110,6 +138,7 @@ class TreeComparison {
   ViewReader new_reader_;
   std::optional<std::set<InodeId>> changed_directories_;
   std::vector<DirectoryPair> pending_directories_;
+  std::vector<DirectoryPair> pending_xattrs_;
   std::vector<PathChange> changes_;
 };
 

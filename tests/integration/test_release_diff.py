@@ -1,5 +1,8 @@
 """`rowan release diff` and `rowan snapshot diff`."""
 
+import os
+import subprocess
+
 
 def get_changes(cluster, *arguments):
     return [(entry["change"], entry["path"]) for entry in cluster.run_json(*arguments)]
@@ -36,6 +39,22 @@ def test_diff_lists_added_removed_and_modified_paths(cluster, fuse):
     assert get_changes(cluster, "release", "diff", "assets", 1, 2) == expected_changes
     assert get_changes(cluster, "release", "diff", "assets", 2, 2) == []
     assert len(cluster.run("release", "diff", "assets", 1, 2).stdout.splitlines()) == len(expected_changes)
+
+
+def test_diff_lists_directory_whose_acl_or_xattr_changed(cluster, fuse):
+    cluster.run("volume", "create", "assets")
+    root = cluster.mount("assets").path
+    for name in ("acl", "added-to", "untagged"):
+        (root / "sets" / name).mkdir(parents=True)
+        os.setxattr(root / "sets" / name, "user.take", b"1")
+    cluster.run("release", "publish", "assets")
+    subprocess.run(["setfacl", "-m", "user:1234:---", root / "sets/acl", root], check=True)
+    (root / "sets/added-to/file").touch()
+    os.removexattr(root / "sets/untagged", "user.take")
+    cluster.run("release", "publish", "assets")
+    assert get_changes(cluster, "release", "diff", "assets", 1, 2) == [
+        ("modified", "assets/"), ("modified", "assets/sets/acl/"), ("added", "assets/sets/added-to/file"),
+        ("modified", "assets/sets/untagged/")]
 
 
 def test_diff_finds_deep_changes_hard_links_and_moved_directories(cluster, fuse):
