@@ -48,6 +48,11 @@ Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request)
       return MakeError(ErrorCode::kInvalidArgument, "channel {:?} would have no volume; see `rowan release delete`",
                        request.channel);
     }
+    // The log entry's default would be the volumes of a deleted channel's last release.
+    if (const auto channel = state.channels.find(request.channel);
+        expected_names.empty() && channel != state.channels.end() && !channel->second.releases.empty()) {
+      expected_names.insert(request.channel);
+    }
     for (const std::string& name : expected_names) request.sources.push_back({.volume_name = name});
     return {};
   }
@@ -72,9 +77,19 @@ Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request
                      request.channel, original);
   }
   const auto& [number, record] = *std::prev(next);
-  // Within the retention count, a missing number belongs to a cancelled publish, which was never current.
+  // A retired release may have been a rollback, which replaced the content of the releases before it.
+  if (!channel.releases.contains(original)) {
+    return MakeError(ErrorCode::kNotFound,
+                     "channel {:?} has the content of release {}, which has been retired; to return to release {}, "
+                     "pass its number",
+                     request.channel, original, number);
+  }
+  // If `record` has always been within the retention count, a missing number belongs to a cancelled publish, which was
+  // never current. Only a hold or a host keeps a release beyond that count, which may have been raised since.
   const auto newer_count = std::distance(next, channel.releases.upper_bound(channel.GetCurrentNumber()));
-  if (number + 1 != original && newer_count >= channel.retention_count) {
+  const bool may_have_exceeded_retention =
+      newer_count >= channel.retention_count || !record.holds.empty() || record.retiring_version;
+  if (number + 1 != original && may_have_exceeded_retention) {
     return MakeError(ErrorCode::kNotFound,
                      "the release before release {} of channel {:?} has been retired; to return to release {}, pass "
                      "its number",

@@ -10,6 +10,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxChannels = 4096;
+// Includes deleted channels, whose records keep their release numbers from repeating.
+constexpr size_t kMaxChannelNames = 65536;
 constexpr size_t kMaxVolumesPerRelease = 1024;
 constexpr size_t kMaxReleasesPerChannel = 1024;
 constexpr size_t kMaxPendingPublishes = 256;
@@ -54,15 +56,32 @@ void UpdateChannel(ApplyContext& context, const std::string& name) {
   }
 }
 
+Status CheckChannelCapacity(const CatalogState& state, const std::string& name) {
+  const bool is_new_name = !state.channels.contains(name);
+  size_t channel_count = is_new_name ? state.channels.size() : 0;
+  if (state.topology.feature_version >= kFeatureVersion4) {
+    if (is_new_name && state.channels.size() >= kMaxChannelNames) {
+      return MakeError(ErrorCode::kTooLarge, "the cluster has used {} channel names; reuse that of a deleted channel",
+                       kMaxChannelNames);
+    }
+    std::set<std::string_view> used_names;
+    for (const auto& [index, publish] : state.pending_publishes) used_names.insert(publish.channel);
+    for (const auto& [channel_name, channel] : state.channels) {
+      if (!channel.releases.empty()) used_names.insert(channel_name);
+    }
+    channel_count = used_names.contains(name) ? 0 : used_names.size();
+  }
+  if (channel_count < kMaxChannels) return {};
+  return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} channels", kMaxChannels);
+}
+
 Status EnqueuePublish(ApplyContext& context, PendingPublish publish) {
   for (const SnapshotSource& source : publish.sources) {
     ROWAN_RETURN_IF_ERROR(CheckNotMoving(context.state, source.volume.id));
   }
   CatalogState& state = context.state;
   const auto channel = state.channels.find(publish.channel);
-  if (channel == state.channels.end() && state.channels.size() >= kMaxChannels) {
-    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} channels", kMaxChannels);
-  }
+  ROWAN_RETURN_IF_ERROR(CheckChannelCapacity(state, publish.channel));
   if (channel != state.channels.end() && channel->second.releases.size() >= kMaxReleasesPerChannel) {
     return MakeError(ErrorCode::kBusy, "channel {:?} already has {} releases that are held, used or not staged",
                      publish.channel, kMaxReleasesPerChannel);
@@ -290,6 +309,9 @@ Status ApplyCommand(ApplyContext& context, const DeleteChannelCommand& command) 
                      *record.holds.begin());
   }
   channel->last_deleted_number = channel->last_number;
+  if (context.state.topology.feature_version >= kFeatureVersion4) {
+    channel->retention_count = ChannelRecord().retention_count;
+  }
   UpdateChannel(context, command.channel);
   return {};
 }

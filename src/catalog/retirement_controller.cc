@@ -29,7 +29,9 @@ ChannelState GetChannelState(const CatalogState& state, const std::string& name)
   if (found == state.channels.end()) return {name};
   ChannelState channel{name, found->second.version, found->second.GetCurrentNumber()};
   for (const auto& [number, record] : found->second.releases) {
-    if (record.state != ReleaseState::kStaging) channel.active_releases.push_back(number);
+    if (record.state == ReleaseState::kStaging) continue;
+    channel.active_releases.push_back(number);
+    channel.creation_times.push_back(record.release.creation_time);
     if (record.state == ReleaseState::kRetiring) channel.retiring_releases.push_back(number);
   }
   return channel;
@@ -87,6 +89,7 @@ Task<Result<std::vector<ChannelState>>> RetirementController::HandleReadChannels
 }
 
 void RetirementController::AddHostUsage(ChannelOverview& channel) const {
+  channel.may_have_unknown_hosts = inherited_channels_.contains(channel.name);
   const auto sessions = sessions_.find(channel.name);
   if (sessions == sessions_.end()) return;
   channel.host_count = sessions->second.size();

@@ -104,12 +104,14 @@ TimePoint StagingController::UpdateActivationTime(const ReleaseKey& release) {
   const size_t staged_count = FindStagedSites(live_sites, release).size();
   // With every site dead, activation would only take the current release away from the first one that returns.
   if (staged_count == live_sites.size() && (staged_count > 0 || ListSites(/*includes_dead=*/true).empty())) return now;
-  if (2 * staged_count <= live_sites.size()) {
+  // A site whose disk is unwritable counts towards neither side of the majority.
+  const auto is_awaited = [&](NodeId site) { return !IsStaged(site, release) && !IsBlockedByDisk(site); };
+  const size_t awaited_count = std::ranges::count_if(live_sites, is_awaited);
+  if (staged_count <= awaited_count) {
     majority_times_.erase(release);
     return TimePoint::max();
   }
-  const auto is_awaited = [&](NodeId site) { return !IsStaged(site, release) && !IsBlockedByDisk(site); };
-  if (std::ranges::none_of(live_sites, is_awaited)) return now;
+  if (awaited_count == 0) return now;
   return majority_times_.try_emplace(release, now).first->second + replica_.options().straggler_timeout;
 }
 

@@ -257,12 +257,24 @@ struct DeleteArguments {
   }
 };
 
+// An empty count proves nothing until the sessions that an earlier leader of the catalog knew have reported or expired.
+Result<uint64_t> CountHosts(AdminClient& admin, const std::string& channel) {
+  constexpr Duration kTimeout = 75s;
+  constexpr Duration kPollInterval = 200ms;
+  Runtime& runtime = admin.runtime();
+  for (const TimePoint deadline = runtime.Now() + kTimeout; runtime.Now() < deadline;) {
+    ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest{channel}));
+    if (channels.empty()) return 0;
+    if (channels.front().host_count > 0 || !channels.front().may_have_unknown_hosts) return channels.front().host_count;
+    admin.runtime().Run(runtime.Sleep(kPollInterval));
+  }
+  return MakeError(ErrorCode::kBusy, "cannot tell whether channel {:?} is mounted; start a site, or pass --force",
+                   channel);
+}
+
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  const auto count_hosts = [&]() -> Result<uint64_t> {
-    ROWAN_ASSIGN_OR_RETURN(const auto channels, admin->CallCatalog(ListChannelsRequest{arguments.channel}));
-    return channels.empty() ? 0 : uint64_t{channels.front().host_count};
-  };
+  const auto count_hosts = [&] { return CountHosts(*admin, arguments.channel); };
   if (!arguments.is_forced) {
     ROWAN_RETURN_IF_ERROR(admin->CheckUnmounted(fmt::format("channel {:?}", arguments.channel), count_hosts));
   }

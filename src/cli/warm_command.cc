@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <atomic>
+#include <climits>
 #include <filesystem>
 #include <future>
 #include <mutex>
@@ -53,6 +54,8 @@ class TreeWarmer {
       const fs::directory_entry entry = *walk_;
       std::error_code error;
       const bool is_file = !entry.is_symlink(error) && entry.is_regular_file(error);
+      // The iterator stores the whole path for each level, so its memory grows with the square of the depth.
+      if (entry.path().native().size() >= PATH_MAX) error = std::make_error_code(std::errc::filename_too_long);
       if (!error) walk_.increment(error);
       if (error) return MakeSystemError(error.value(), fmt::format("cannot read {:?}", entry.path().string()));
       if (is_file) return entry.path().string();

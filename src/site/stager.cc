@@ -101,11 +101,17 @@ void Stager::DropRetiredSnapshots(VolumeId volume) {
 }
 
 void Stager::StartJobs() {
+  std::erase_if(payload_deadlines_, [&](const auto& entry) {
+    return !context_.follower.plan().contains(entry.first) || maps_.staged_releases().contains(entry.first);
+  });
+  const TimePoint new_deadline = context_.node.runtime.GetDeadline(context_.options.staging_timeout);
   for (const auto& [key, planned] : context_.follower.plan()) {
-    if (maps_.staged_releases().contains(key) || jobs_.contains(key.channel)) continue;
+    if (maps_.staged_releases().contains(key)) continue;
+    const TimePoint payload_deadline = payload_deadlines_.try_emplace(key, new_deadline).first->second;
+    if (jobs_.contains(key.channel)) continue;
     Job& job = jobs_[key.channel];
     job.progress.release = key;
-    job.task.Spawn(RunJob(job, planned.release));
+    job.task.Spawn(RunJob(job, planned.release, payload_deadline));
   }
 }
 
@@ -122,10 +128,9 @@ Task<> Stager::WatchDisk(Job& job) {
   }
 }
 
-Task<> Stager::RunJob(Job& job, Release release) {
+Task<> Stager::RunJob(Job& job, Release release, TimePoint payload_deadline) {
   Runtime& runtime = context_.node.runtime;
   const TimePoint start_time = runtime.Now();
-  const TimePoint payload_deadline = runtime.GetDeadline(context_.options.staging_timeout);
   Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);
   TaskGroup disk_watch;
   disk_watch.Spawn(WatchDisk(job));

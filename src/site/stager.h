@@ -40,7 +40,7 @@ class Stager {
   void StartJobs();
   // Tells the catalog and the peers at once if the disk keeps `job` from finishing, so that neither waits for it.
   Task<> WatchDisk(Job& job);
-  Task<> RunJob(Job& job, Release release);
+  Task<> RunJob(Job& job, Release release, TimePoint payload_deadline);
   Task<Status> StageRelease(Job& job, const Release& release, TimePoint payload_deadline);
 
   // Does nothing unless MapStore::HasBacklog. Empty `sources` keep the earlier ones.
@@ -59,6 +59,9 @@ class Stager {
   bool is_reclamation_due_ = false;
   WaitQueue reclamation_due_;
   std::map<std::string, Job> jobs_;  // By channel.
+  // Of the unstaged releases. Each counts from the release's arrival in the plan, so that a publish does not wait for
+  // one timeout for each older release.
+  std::map<ReleaseKey, TimePoint> payload_deadlines_;
   std::map<VolumeId, Backlog> backlogs_;
   TaskGroup tasks_;
 };

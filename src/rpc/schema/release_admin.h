@@ -95,6 +95,10 @@ struct ChannelOverview {
   uint32_t retention_count = 0;
   uint32_t host_count = 0;
   std::vector<ReleaseOverview> releases;  // Not yet retired, in ascending order.
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // The host counts are lower bounds, because a session of an earlier leader may not have reported yet.
+  bool may_have_unknown_hosts = false;
 };
 
 // A fresh read, for `release list`, `release status` and `release diff`.

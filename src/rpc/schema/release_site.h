@@ -88,6 +88,11 @@ struct ChannelState {
   std::vector<ReleaseNumber> active_releases;    // Activated and not retired, in ascending order.
   std::vector<ReleaseNumber> retiring_releases;  // The subset that will be retired once no host uses it.
   std::optional<LeaseGrant> lease;               // Covers `current` alone.
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // Of `active_releases`; empty from a server of release 0.3. They tell apart the releases that get one number when a
+  // cluster is restored from a backup.
+  std::vector<WallTime> creation_times;
 };
 
 // Records `host_reports`, then makes a fresh read (I11) of `channels`, which it returns in the same order. A site

@@ -248,6 +248,19 @@ TEST_F(ReleaseTest, ActivationWaitsForAMajorityAndThenForTheStragglerTimeout) {
   EXPECT_EQ(GetPublishStatus(id, 10s).phase, PublishPhase::kActivated);
 }
 
+TEST_F(ReleaseTest, SitesWithUnwritableDisksDoNotCountTowardsTheMajority) {
+  Publish();
+  cluster.simulator().RunFor(1s);
+  cluster.stalled_nodes = {"site-1", "site-2"};
+  const RequestId id = StartPublish(MakePublishRequest());
+  for (const auto& [site, node] : cluster.GetTopology().nodes) {
+    if (!cluster.stalled_nodes.contains(node.name)) continue;
+    EXPECT_EQ(GetPublishStatus(id, 10s).phase, PublishPhase::kStaging);
+    ASSERT_THAT(cluster.Call(SyncSiteRequest{.site = site, .is_disk_unwritable = true}), IsOk());
+  }
+  EXPECT_EQ(GetPublishStatus(id, 5s).phase, PublishPhase::kActivated);
+}
+
 TEST_F(ReleaseTest, DeadSiteIsNotWaitedForButOneSiteIsNeeded) {
   for (const char* name : {"site-0", "site-1", "site-2"}) cluster.GetHost(name).CutPower();
   const RequestId id = StartPublish(MakePublishRequest());

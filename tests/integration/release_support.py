@@ -1,0 +1,54 @@
+"""A small cluster with one channel, which the tests of releases share."""
+
+import itertools
+import os
+import signal
+import subprocess
+
+from harness import ROWAN_BINARY, wait_until
+
+
+class SmallChannel:
+    """The channel "assets", whose volume has the file `version`. It has no release at first."""
+
+    def __init__(self, create_cluster, *options):
+        self.cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1, *options)
+        self.cluster.run("volume", "create", "assets")
+        self.source = self.cluster.mount("assets").path
+
+    def publish(self, text):
+        (self.source / "version").write_text(text)
+        self.cluster.run("release", "publish", "assets", timeout=60)
+
+    def list_releases(self):
+        return [entry["release"] for entry in self.cluster.run_json("release", "list", "assets")]
+
+    def wait_until_retired(self, number):
+        wait_until(lambda: number not in self.list_releases(), f"release {number} is retired", 120)
+
+    def mount(self, *options, **arguments):
+        """Without propagation, a job has no mount namespace, like that of any user but root."""
+        client = self.cluster.mount_release("assets", *options, **arguments)
+        if os.geteuid() == 0:
+            subprocess.run(["mount", "--make-private", client.path], check=True)
+        return client
+
+
+def start_job(mount_points, script, *options):
+    """Runs `script` with a pin on each of `mount_points`, and waits for its first line, which must be "started"."""
+    prefix = [word for path in mount_points for word in (ROWAN_BINARY, "release", "exec", path, *options, "--")]
+    job = subprocess.Popen([*prefix, "bash", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                           stderr=subprocess.STDOUT, text=True, bufsize=1)
+    assert job.stdout.readline() == "started\n"
+    return job
+
+
+def kill_supervisors(job, count):
+    """Kills the first `count` processes of the chain that starts at `job`, so that none of them can react."""
+    pids = [job.pid]
+    while len(pids) < count:
+        with open(f"/proc/{pids[-1]}/task/{pids[-1]}/children") as children:
+            pids.append(int(children.read()))
+    for signal_number, pid in itertools.product([signal.SIGSTOP, signal.SIGKILL], reversed(pids)):
+        os.kill(pid, signal_number)
+    job.wait(60)
