@@ -24,10 +24,27 @@ struct FloorKey {
   auto operator<=>(const FloorKey&) const = default;
 };
 
+// The newest release that the host has resolved, if the catalog has told its creation time.
+struct ReleaseIdentity {
+  using Format = StoredRecordFormat;
+  ReleaseNumber number;
+  WallTime creation_time{};
+  bool is_lost = false;  // The cluster has given `number` to another release.
+};
+
 struct FloorRecord {
   using Format = StoredRecordFormat;
   std::map<FloorKey, ReleaseNumber> floors;
+
+  static constexpr size_t kBaseFieldCount = 1;
+  std::map<FloorKey, ReleaseIdentity> identities;  // From feature version 4 on.
 };
+
+std::optional<WallTime> FindCreationTime(const ChannelState& state, ReleaseNumber number) {
+  const size_t index = std::ranges::find(state.active_releases, number) - state.active_releases.begin();
+  if (index >= std::min(state.active_releases.size(), state.creation_times.size())) return std::nullopt;
+  return state.creation_times[index];
+}
 
 bool ContainsRelease(const std::vector<ReleaseNumber>& releases, ReleaseNumber number) {
   return std::ranges::find(releases, number) != releases.end();
@@ -85,6 +102,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) override {
     ROWAN_CO_ASSIGN_OR_RETURN(GetReleaseResponse response,
                               co_await pool_.Call(GetReleaseRequest{{options_.channel, number}}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckHistory(response.state));
     ObserveState(std::move(response.state));
     if (is_in_use ? !ContainsRelease(state_.active_releases, number) : !IsUsable(number)) {
       co_return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} is beyond the retention count", number,
@@ -145,6 +163,15 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     return releases;
   }
 
+  // A release can be retired without this host's report, while the host is silent.
+  std::vector<ReleaseNumber> ListExpiredReleases() const {
+    std::vector<ReleaseNumber> releases = state_.retiring_releases;
+    for (const ReleaseNumber number : used_releases_) {
+      if (state_.version && !ContainsRelease(state_.active_releases, number)) releases.push_back(number);
+    }
+    return releases;
+  }
+
   void NotifyObserver() const {
     if (observer_ && state_.current) observer_(std::max(floor_, state_.current), ListKnownReleases());
   }
@@ -157,9 +184,32 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   Task<> RaiseFloor(ReleaseNumber number) {
     if (number <= floor_) co_return;
     record_.floors[floor_key_] = std::max(record_.floors[floor_key_], number);
+    const std::optional<WallTime> creation_time = FindCreationTime(state_, number);
+    if (creation_time && pool_.feature_version() >= kFeatureVersion4) {
+      ReleaseIdentity& identity = record_.identities[floor_key_];
+      if (!identity.is_lost && number > identity.number) identity = {number, *creation_time};
+    }
     co_await floor_file_.Save(record_);
     floor_ = std::max(floor_, number);
     NotifyObserver();
+  }
+
+  // A restored cluster reaches the floor again, but with other releases. The refusal is saved, because its evidence
+  // ends when that release is retired.
+  Task<Status> CheckHistory(const ChannelState& state) {
+    const auto found = record_.identities.find(floor_key_);
+    if (found == record_.identities.end()) co_return {};
+    ReleaseIdentity& identity = found->second;
+    if (!identity.is_lost) {
+      const std::optional<WallTime> creation_time = FindCreationTime(state, identity.number);
+      if (!creation_time || *creation_time == identity.creation_time) co_return {};
+      identity.is_lost = true;
+      co_await floor_file_.Save(record_);
+    }
+    co_return MakeError(ErrorCode::kIoError,
+                        "the cluster was restored from a backup that lacks this host's floor, release {}; to accept "
+                        "that, mount with an empty state directory",
+                        identity.number);
   }
 
   // Returns the current release, or ReleaseNumber() if the channel has none.
@@ -169,6 +219,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
       Result<ChannelState> state = co_await attempts.Call(request);
       Status error = state.status();
       if (state.ok()) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await CheckHistory(*state));
         const ReleaseNumber current = state->current;
         if (!current || current >= request.floor) {
           if (const std::optional<LeaseTicket> ticket = leases_.Accept(state->lease); ticket && current) {
@@ -213,7 +264,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
                       .channel = options_.channel,
                       .host_name = options_.host_name,
                       .known_version = state_.version};
-    if (lister_) report.used_releases = lister_(state_.retiring_releases);
+    if (lister_) report.used_releases = lister_(ListExpiredReleases());
     if (idle_lister_) {
       std::vector<ReleaseNumber> older_releases = report.used_releases;
       std::erase_if(older_releases, [&](ReleaseNumber number) { return number >= state_.current; });
@@ -222,6 +273,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     report.is_closing = is_closing && report.used_releases.empty();
     used_releases_ = report.used_releases;
     ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await pool_.Call(ReportHostRequest{std::move(report)}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckHistory(state));
     ObserveState(std::move(state));
     co_return {};
   }

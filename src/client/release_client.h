@@ -38,7 +38,8 @@ class ReleaseClient {
   virtual Task<Result<std::vector<ReleaseNumber>>> ListReleases() = 0;
 
   // `lister` returns the releases that the host still uses, which are then not retired (I14). It is called for each
-  // report, with the releases that are waiting to be retired, so that the host can drop its idle references to them.
+  // report, with the releases that are waiting to be retired or that were retired while it used them, so that the
+  // host can drop its idle references to them.
   virtual void SetUsedReleaseLister(
       std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>& retiring_releases)> lister) = 0;
   // `lister` is called for each report with the used releases below the current one, and returns those that are idle,

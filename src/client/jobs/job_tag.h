@@ -1,7 +1,9 @@
 // Marks every descendant of a pinned job, so that a mount recognizes one whose supervisors were both killed.
 //
-// The mark is in the soft RLIMIT_LOCKS, which Linux does not enforce, and which survives fork, exec, setsid and a
-// cleared environment. It holds the tags of the last three mounts on which the process's ancestors pinned a release.
+// The mark is in the hard RLIMIT_LOCKS, which Linux does not enforce, which survives fork, exec, setsid and a cleared
+// environment, and which only a privileged process can raise. It has three slots, one for each mount on which the
+// process's ancestors pinned a release. An empty slot has all bits set, so filling it lowers the limit. RLIMIT_RSS,
+// also unenforced, has three more, which are used if the first limit is full or has another value.
 #pragma once
 
 #include <sys/types.h>
@@ -9,12 +11,14 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/status.h"
+
 namespace rowan {
 
 // The same for every mount on `mount_point`. It is positive and fits an int.
 uint32_t ComputeJobTag(std::string_view mount_point);
-// Marks the calling process, unless its hard limit is not unlimited.
-void AddJobTag(uint32_t tag);
+// Marks the calling process. It fails if no slot is empty.
+Status AddJobTag(uint32_t tag);
 bool HasJobTag(pid_t thread_id, uint32_t tag);
 
 }  // namespace rowan

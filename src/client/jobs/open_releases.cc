@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 
 #include "runtime/process_status.h"
@@ -33,12 +34,17 @@ std::vector<ReleaseNumber> ParseReleaseNumbers(std::string_view path) {
   return numbers;
 }
 
-void AddOpenReleases(pid_t process_id, const std::string& device, std::set<ReleaseNumber>& releases) {
+// The working directory and the descriptors.
+std::vector<std::string> ListFileLinks(pid_t process_id) {
   std::vector<std::string> links{fmt::format("/proc/{}/cwd", process_id)};
   for (const int descriptor : ListNumericEntries(fmt::format("/proc/{}/fd", process_id))) {
     links.push_back(fmt::format("/proc/{}/fd/{}", process_id, descriptor));
   }
-  for (const std::string& link : links) {
+  return links;
+}
+
+void AddOpenReleases(pid_t process_id, const std::string& device, std::set<ReleaseNumber>& releases) {
+  for (const std::string& link : ListFileLinks(process_id)) {
     const auto numbers = ParseReleaseNumbers(ReadLink(link));
     if (!numbers.empty() && FormatDevice(link) == device) releases.insert(numbers.begin(), numbers.end());
   }
@@ -49,16 +55,68 @@ void AddOpenReleases(pid_t process_id, const std::string& device, std::set<Relea
   }
 }
 
-// The paths below a bind mount do not name its release, but its root in mountinfo does.
-void AddBindMountedReleases(pid_t process_id, dev_t device, std::set<ReleaseNumber>& releases) {
-  const std::string expected_device = fmt::format("{}:{}", major(device), minor(device));
-  std::istringstream mounts(ReadProcessFile(process_id, "mountinfo"));
-  for (std::string line; std::getline(mounts, line);) {
-    std::string mount_id, parent_id, actual_device, root;
-    std::istringstream(line) >> mount_id >> parent_id >> actual_device >> root;
-    if (actual_device != expected_device || !root.starts_with("/releases/")) continue;
-    for (const ReleaseNumber number : ParseReleaseNumbers(root)) releases.insert(number);
+// The releases that are the source of a bind mount, or that contain a mount point. The paths below a bind mount do not
+// name its release, but its root in mountinfo does.
+void AddMountedReleases(pid_t process_id, dev_t device, std::set<ReleaseNumber>& releases) {
+  struct Mount {
+    std::string parent_id, device, root, mount_point;
+  };
+  std::map<std::string, Mount> mounts;  // By id.
+  std::istringstream table(ReadProcessFile(process_id, "mountinfo"));
+  for (std::string line; std::getline(table, line);) {
+    std::string id;
+    Mount mount;
+    std::istringstream(line) >> id >> mount.parent_id >> mount.device >> mount.root >> mount.mount_point;
+    mounts[id] = std::move(mount);
   }
+  const std::string expected_device = fmt::format("{}:{}", major(device), minor(device));
+  const auto add_release = [&](const std::string& path) {
+    const std::vector<ReleaseNumber> numbers = ParseReleaseNumbers(path);
+    if (path.starts_with("/releases/") && !numbers.empty()) releases.insert(numbers.front());
+  };
+  for (const auto& [id, mount] : mounts) {
+    if (mount.device == expected_device) add_release(mount.root);
+    const auto entry = mounts.find(mount.parent_id);
+    if (entry == mounts.end() || entry->second.device != expected_device) continue;
+    const Mount& parent = entry->second;
+    if (!mount.mount_point.starts_with(parent.mount_point)) continue;
+    add_release((parent.root == "/" ? "" : parent.root) +
+                mount.mount_point.substr(parent.mount_point == "/" ? 0 : parent.mount_point.size()));
+  }
+}
+
+// A process sees only the mounts below its root. Another user's namespace may be unknown, while its mounts are public.
+std::set<ReleaseNumber> FindMountedReleases(dev_t device) {
+  std::set<ReleaseNumber> releases;
+  std::set<std::string> visited_roots;
+  for (const pid_t process_id : ListNumericEntries("/proc")) {
+    const std::string root =
+        ReadLink(fmt::format("/proc/{}/ns/mnt", process_id)) + ReadLink(fmt::format("/proc/{}/root", process_id));
+    if (root.empty() || visited_roots.insert(root).second) AddMountedReleases(process_id, device, releases);
+  }
+  return releases;
+}
+
+std::set<ReleaseNumber> FindAttachedReleases(const std::string& mount_point) {
+  const std::optional<dev_t> device = FindDeviceNumber(mount_point);
+  if (!device) return {};
+  std::set<ReleaseNumber> releases = FindMountedReleases(*device);
+  for (const pid_t process_id : ListNumericEntries("/proc")) {
+    const std::string root_link = fmt::format("/proc/{}/root", process_id);
+    const std::vector<ReleaseNumber> root_numbers = ParseReleaseNumbers(ReadLink(root_link));
+    if (!root_numbers.empty() && FindDeviceNumber(root_link) == device) {
+      releases.insert(root_numbers.begin(), root_numbers.end());
+    }
+    for (const std::string& link : ListFileLinks(process_id)) {
+      const std::string path = ReadLink(link);
+      for (const ReleaseNumber number : ParseReleaseNumbers(path)) {
+        if (path.ends_with(fmt::format("/releases/{}", number)) && FindDeviceNumber(link) == device) {
+          releases.insert(number);
+        }
+      }
+    }
+  }
+  return releases;
 }
 
 struct SearchResult {
@@ -71,13 +129,9 @@ SearchResult FindOpenReleases(const std::string& mount_point) {
   const std::string device = FormatDevice(mount_point);
   const std::optional<dev_t> device_number = FindDeviceNumber(mount_point);
   if (device.empty() || !device_number) return {};
-  std::set<ReleaseNumber> releases;
-  std::set<std::string> mount_namespaces;
+  std::set<ReleaseNumber> releases = FindMountedReleases(*device_number);
   for (const pid_t process_id : ListNumericEntries("/proc")) {
     if (process_id != getpid()) AddOpenReleases(process_id, device, releases);
-    if (mount_namespaces.insert(ReadLink(fmt::format("/proc/{}/ns/mnt", process_id))).second) {
-      AddBindMountedReleases(process_id, *device_number, releases);
-    }
   }
   return {std::move(releases), ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_time};
 }
@@ -91,6 +145,10 @@ std::vector<ReleaseNumber> OpenReleaseFinder::SelectIdleReleases(std::vector<Rel
   }
   std::erase_if(idle_releases_, [&](ReleaseNumber number) { return std::ranges::count(releases, number) == 0; });
   return {idle_releases_.begin(), idle_releases_.end()};
+}
+
+Task<std::set<ReleaseNumber>> OpenReleaseFinder::ListAttachedReleases() {
+  return CallOnWorker(runtime_, std::bind_front(FindAttachedReleases, mount_point_));
 }
 
 Task<> OpenReleaseFinder::SearchProcesses(std::vector<ReleaseNumber> releases) {

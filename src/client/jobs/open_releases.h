@@ -1,6 +1,6 @@
 // Tells the releases that programs use from those of which the kernel merely caches names. A release mount gets no
 // OPEN requests, and invalidating the names would drop the cached pages that the next release shares, so this searches
-// /proc. The result is only displayed: retirement does not depend on it (journal/monitoring.md).
+// /proc. No release is retired on its word (journal/monitoring.md).
 #pragma once
 
 #include <set>
@@ -20,6 +20,9 @@ class OpenReleaseFinder {
   // starts the next search in the background, unless `releases` is empty or the searches would exceed their share of
   // the CPU.
   std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
+  // A fresh search for the releases whose entry must not be invalidated: a process has the directory releases/N itself
+  // open or as its working directory, or has its root or a mount in that release.
+  Task<std::set<ReleaseNumber>> ListAttachedReleases();
 
  private:
   Task<> SearchProcesses(std::vector<ReleaseNumber> releases);

@@ -1,7 +1,9 @@
 #include "client/jobs/process_pins.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "runtime/local_files.h"
@@ -20,7 +22,16 @@ struct SavedPin {
   uint32_t root_id = 0;
   std::string identity;
   ReleaseNumber release;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  std::string channel_key;  // Empty before feature version 4.
 };
+
+// Each binding holds a descriptor. The pins and the known threads may each take a quarter of RLIMIT_NOFILE.
+size_t LimitBindingCount(size_t max_count) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? std::clamp<size_t>(limit.rlim_cur / 4, 1, max_count) : max_count;
+}
 
 // The boot id and the start time, which no later process with this id shares. Empty if the process is not visible.
 std::string ReadProcessIdentity(pid_t id) {
@@ -38,12 +49,17 @@ FileDescriptor OpenProcessDirectory(pid_t id) {
 
 bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
 
-ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory)
-    : known_threads_(kMaxKnownThreadCount), file_(runtime, kStatePath, {memory, RecordKind::kPins}) {}
+ProcessPins::ProcessPins(ServerPool& pool, RetainedMemory* memory, std::string channel_key)
+    : pool_(pool),
+      channel_key_(std::move(channel_key)),
+      known_threads_(LimitBindingCount(kMaxKnownThreadCount)),
+      file_(pool.runtime(), kStatePath, {memory, RecordKind::kPins}) {}
 
 Task<> ProcessPins::Load() {
   const auto saved_pins = co_await file_.Load<std::vector<SavedPin>>();
   for (const SavedPin& pin : saved_pins) {
+    // The job then has a tag and no pin, and so gets ESTALE.
+    if (!pin.channel_key.empty() && pin.channel_key != channel_key_) continue;
     const auto root_id = static_cast<pid_t>(pin.root_id);
     Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
     if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
@@ -53,9 +69,8 @@ Task<> ProcessPins::Load() {
 }
 
 Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
-  if (pins_.size() >= kMaxPinCount && ListPinnedReleases().size() >= kMaxPinCount) {
-    co_return MakeError(ErrorCode::kBusy);
-  }
+  const size_t max_count = LimitBindingCount(kMaxPinCount);
+  if (pins_.size() >= max_count && ListPinnedReleases().size() >= max_count) co_return MakeError(ErrorCode::kBusy);
   Binding binding{OpenProcessDirectory(root_id), release, ReadProcessIdentity(root_id)};
   // The id is 0 for a process outside this one's PID namespace.
   if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
@@ -70,8 +85,10 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
 }
 
 Task<> ProcessPins::SavePins() {
+  const std::string saved_key = pool_.feature_version() >= kFeatureVersion4 ? channel_key_ : "";
   std::vector<SavedPin> saved_pins;
-  for (const auto& [id, pin] : pins_) saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release});
+  for (const auto& [id, pin] : pins_)
+    saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release, saved_key});
   co_await file_.Save(saved_pins);
 }
 
@@ -86,13 +103,16 @@ std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
 
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {
   if (const std::optional<ReleaseNumber> release = FindKnownRelease(thread_id)) return *release;
-  const auto binding =
-      std::make_shared<const Binding>(Binding{OpenProcessDirectory(thread_id), SearchAncestors(thread_id)});
+  FileDescriptor directory = OpenProcessDirectory(thread_id);
+  const std::optional<ReleaseNumber> release = SearchAncestors(thread_id);
+  // The error may be transient, as EMFILE is, so this answer is not cached.
+  if (!release) return {};
+  const auto binding = std::make_shared<const Binding>(Binding{std::move(directory), *release});
   const std::lock_guard lock(mutex_);
   return known_threads_.Insert(thread_id, binding)->release;
 }
 
-ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
+std::optional<ReleaseNumber> ProcessPins::SearchAncestors(pid_t thread_id) const {
   pid_t id = thread_id;
   pid_t missing_id = 0;
   for (int step = 0; step < kMaxSearchStepCount && id != 0; ++step) {
@@ -102,10 +122,10 @@ ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
     } else if (std::exchange(missing_id, id) != id) {
       id = thread_id;  // That ancestor has just exited, and its children have a new parent.
     } else {
-      break;  // It is hidden, as another user's process may be.
+      return std::nullopt;  // It may be hidden, as another user's process can be.
     }
   }
-  return {};
+  return ReleaseNumber();
 }
 
 std::vector<ReleaseNumber> ProcessPins::ListPinnedReleases() {

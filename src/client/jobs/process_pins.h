@@ -15,6 +15,7 @@
 #include "base/ids.h"
 #include "base/lru_cache.h"
 #include "base/status.h"
+#include "client/server_pool.h"
 #include "client/state_file.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/spin_mutex.h"
@@ -27,9 +28,10 @@ inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
 
 class ProcessPins {
  public:
-  ProcessPins(Runtime& runtime, RetainedMemory* memory);
+  // `channel_key` names the cluster and the channel, without which a release number identifies nothing.
+  ProcessPins(ServerPool& pool, RetainedMemory* memory, std::string channel_key);
 
-  // Restores the saved pins whose roots are still running.
+  // Restores the saved pins of this channel whose roots are still running.
   Task<> Load();
   Task<Status> AddPin(pid_t root_id, ReleaseNumber release);
   // The release of the nearest pinned ancestor, or ReleaseNumber().
@@ -48,9 +50,12 @@ class ProcessPins {
     bool IsAlive() const;
   };
 
-  ReleaseNumber SearchAncestors(pid_t thread_id) const;
+  // Empty if an ancestor cannot be read.
+  std::optional<ReleaseNumber> SearchAncestors(pid_t thread_id) const;
   Task<> SavePins();
 
+  const ServerPool& pool_;
+  const std::string channel_key_;
   std::map<pid_t, Binding> pins_;
   std::atomic<bool> has_pins_ = false;
   SpinMutex mutex_;  // Guards `known_threads_`.

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "client/jobs/job_tag.h"
 #include "client/jobs/pinned_namespace.h"
@@ -34,7 +35,7 @@ Result<FileDescriptor> OpenRelease(const std::string& mount_point, std::optional
 Status PinDescendants(const FileDescriptor& release_directory, const std::string& mount_point) {
   const int job_tag = ioctl(release_directory.get(), kPinReleaseIoctl);
   if (job_tag < 0) return MakeSystemError(errno, fmt::format("cannot pin a release of {:?}", mount_point));
-  AddJobTag(job_tag);
+  ROWAN_RETURN_IF_ERROR(AddJobTag(job_tag));
   if (prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return MakeSystemError(errno, "cannot become a child subreaper");
   return {};
 }
@@ -80,16 +81,40 @@ Result<pid_t> StartCommand(const std::vector<std::string>& command, const sigset
 }
 
 // Includes the orphans that this process has adopted.
-void SignalChildren(int signal_number) {
-  std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
-  for (pid_t child_id = 0; children >> child_id;) kill(child_id, signal_number);
+std::set<pid_t> ListChildren() {
+  std::ifstream file(fmt::format("/proc/self/task/{}/children", getpid()));
+  std::set<pid_t> children;
+  for (pid_t child_id = 0; file >> child_id;) children.insert(child_id);
+  return children;
 }
 
 // A killed child's own children are adopted before it can be reaped.
-void KillDescendants() {
-  do {
-    SignalChildren(SIGKILL);
-  } while (waitpid(-1, nullptr, 0) > 0);
+void KillDescendants(const std::set<pid_t>& exempt_children = {}) {
+  while (true) {
+    std::set<pid_t> children = ListChildren();
+    for (const pid_t child_id : exempt_children) children.erase(child_id);
+    if (children.empty()) return;
+    for (const pid_t child_id : children) kill(child_id, SIGKILL);
+    for (const pid_t child_id : children) waitpid(child_id, nullptr, 0);
+  }
+}
+
+// Whether the terminal has sent `received` to the whole process group. It sends a hangup only to the session's leader.
+bool IsFromTerminal(const siginfo_t& received) {
+  const int number = received.si_signo;
+  if (received.si_code != SI_KERNEL) return false;
+  if (number == SIGHUP || number == SIGCONT) return getsid(0) != getpid();
+  return number == SIGINT || number == SIGQUIT || number == SIGTSTP || number == SIGWINCH;
+}
+
+// Takes the default action of the blocked SIGTSTP, so that the parent sees the job stop.
+void StopProcess() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTSTP);
+  raise(SIGTSTP);
+  sigprocmask(SIG_UNBLOCK, &signals, nullptr);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
 
 int ConvertToExitCode(int status) {
@@ -108,7 +133,7 @@ int SuperviseCommand(pid_t command_id, pid_t outer_id, const sigset_t& signals) 
     siginfo_t received{};
     if (sigwaitinfo(&signals, &received) < 0 || received.si_code != SI_QUEUE) continue;
     if (exit_code) {
-      SignalChildren(received.si_signo);
+      for (const pid_t child_id : ListChildren()) kill(child_id, received.si_signo);
     } else if (received.si_value.sival_int == 0) {  // The terminal signals the whole process group itself.
       kill(command_id, received.si_signo);
     }
@@ -117,15 +142,18 @@ int SuperviseCommand(pid_t command_id, pid_t outer_id, const sigset_t& signals) 
   return EXIT_FAILURE;
 }
 
-// The outer process.
-int ForwardSignals(pid_t inner_id, const sigset_t& signals) {
+// The outer process. `earlier_children` are no part of the job: a shell leaves its output filters to the program that
+// it executes.
+int ForwardSignals(pid_t inner_id, const sigset_t& signals, const std::set<pid_t>& earlier_children) {
   int status = 0;
   while (waitpid(inner_id, &status, WNOHANG) == 0) {
     siginfo_t received{};
     if (sigwaitinfo(&signals, &received) < 0 || received.si_signo == SIGCHLD) continue;
-    sigqueue(inner_id, received.si_signo, {.sival_int = received.si_code == SI_KERNEL});
+    sigqueue(inner_id, received.si_signo, {.sival_int = IsFromTerminal(received)});
+    if (received.si_signo == SIGTSTP) StopProcess();
   }
-  KillDescendants();
+  // An inner process that exits by itself has no descendant left.
+  if (WIFSIGNALED(status)) KillDescendants(earlier_children);
   return ConvertToExitCode(status);
 }
 
@@ -140,16 +168,17 @@ Result<int> RunPinnedCommand(const std::string& mount_point, std::optional<Relea
   ROWAN_RETURN_IF_ERROR(PinDescendants(directory, mount_point));
   sigset_t signals;
   sigset_t previous_mask;
-  sigemptyset(&signals);
-  for (const int number : {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, kParentDeathSignal}) {
-    sigaddset(&signals, number);
-  }
+  sigfillset(&signals);
+  // The terminal sends these to the whole process group, which must then stop.
+  sigdelset(&signals, SIGTTIN);
+  sigdelset(&signals, SIGTTOU);
   signal(SIGCHLD, SIG_DFL);  // If it were ignored, the exit code would be discarded.
   sigprocmask(SIG_BLOCK, &signals, &previous_mask);
   const pid_t outer_id = getpid();
+  const std::set<pid_t> earlier_children = ListChildren();
   const pid_t inner_id = fork();
   if (inner_id < 0) return MakeSystemError(errno, "cannot fork");
-  if (inner_id > 0) return ForwardSignals(inner_id, signals);
+  if (inner_id > 0) return ForwardSignals(inner_id, signals, earlier_children);
 
   prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
   ROWAN_RETURN_IF_ERROR(PinDescendants(directory, mount_point));

@@ -30,18 +30,46 @@ constexpr auto kCallback = [](fuse_req_t request, auto... arguments) {
 
 }  // namespace
 
+template <auto kHandler, typename... Arguments>
+Task<Status> ImmutableFileSystem::RunOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments) {
+  while (true) {
+    const Result<InodeLocation> location = LocateInode(node);
+    const Status status = co_await (this->*kHandler)(request, node, arguments...);
+    if (status.code != ErrorCode::kStale || !location.ok() || !RecordStaleTree(node, location->reader))
+      co_return status;
+  }
+}
+
+template <auto kHandler, typename... Arguments>
+void ImmutableFileSystem::StartOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments) {
+  StartHandler(GetFileSystem(request),
+               &ImmutableFileSystem::RunOnAnyTree<kHandler, decltype(CopyArgument(arguments))...>, RequestKind::kQuery,
+               request, node, arguments...);
+}
+
+bool ImmutableFileSystem::RecordStaleTree(fuse_ino_t node, const std::weak_ptr<ViewReader>& tree) {
+  std::erase_if(stale_trees_, [](const auto& known) { return known.expired(); });
+  stale_trees_.insert(tree);
+  const Result<InodeLocation> location = LocateInode(node);
+  return location.ok() && !stale_trees_.contains(location->reader);
+}
+
+bool ImmutableFileSystem::OwnsReader(const Attributes& attributes) {
+  return S_ISDIR(attributes.mode) || attributes.inode == kRootInode;
+}
+
 // For ENOSYS the kernel stops sending the request, and keeps its caches across opens.
 fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
   fuse_lowlevel_ops operations{.lookup = kCallback<&FileSystem::Lookup>,
                                .getattr = kCallback<&FileSystem::GetAttributes>,
-                               .readlink = kCallback<&FileSystem::ReadSymlink>,
-                               .read = kCallback<&FileSystem::Read>,
+                               .readlink = StartOnAnyTree<&FileSystem::ReadSymlink>,
+                               .read = StartOnAnyTree<&FileSystem::Read>,
                                .readdir = kCallback<&FileSystem::ReadEntries<false>>,
-                               .statfs = kCallback<&FileSystem::GetUsage>,
-                               .getxattr = kCallback<&FileSystem::GetXattr>,
-                               .listxattr = kCallback<&FileSystem::ListXattrs>,
+                               .statfs = StartOnAnyTree<&FileSystem::GetUsage>,
+                               .getxattr = StartOnAnyTree<&FileSystem::GetXattr>,
+                               .listxattr = StartOnAnyTree<&FileSystem::ListXattrs>,
                                .readdirplus = kCallback<&FileSystem::ReadEntries<true>>,
-                               .lseek = kCallback<&FileSystem::Seek>};
+                               .lseek = StartOnAnyTree<&FileSystem::Seek>};
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
   operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
     const fuse_file_info directory{.keep_cache = 1, .cache_readdir = 1};
@@ -107,7 +135,7 @@ void ImmutableFileSystem::InheritNodes(const std::function<std::shared_ptr<ViewR
       std::shared_ptr<ViewReader>& reader = readers[view];
       if (!reader) reader = create_reader(view);
       node.readers.push_back(reader);
-      if (S_ISDIR(node.attributes.mode)) node.reader = reader;
+      if (OwnsReader(node.attributes)) node.reader = reader;
     }
   }
 }
@@ -154,7 +182,7 @@ fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey
     node.key = key;
     node.attributes = attributes;
     node.parent = parent;
-    if (S_ISDIR(attributes.mode)) node.reader = reader;
+    if (OwnsReader(attributes)) node.reader = reader;
   }
   const std::shared_ptr<ViewReader>& tree = node.reader ? node.reader : reader;
   const auto is_obsolete = [&](const auto& known) { return known.expired() || known.lock() == tree; };
@@ -188,17 +216,20 @@ Status ImmutableFileSystem::ReplyAbsent(fuse_req_t request) {
   return ReplyEntry(request, {.entry_timeout = kUnlimitedCacheTimeout});
 }
 
-// Any of the node's trees has the same bytes. The newest is the last to be retired, and the likeliest to be cached.
+// Any of the node's trees has the same bytes. Among those of one rank, the newest is the likeliest to be cached.
 Result<FileSystem::InodeLocation> ImmutableFileSystem::LocateInode(fuse_ino_t id) {
   const Node* node = FindNode(id);
   if (node == nullptr) return MakeError(ErrorCode::kStale);
-  std::shared_ptr<ViewReader> newest;
+  const auto get_priority = [&](const std::shared_ptr<ViewReader>& reader) {
+    return std::tuple(!stale_trees_.contains(reader), GetTreeRank(reader->view()), reader->view());
+  };
+  std::shared_ptr<ViewReader> best;
   for (const auto& known : node->readers) {
     const auto reader = known.lock();
-    if (reader && (!newest || reader->view() > newest->view())) newest = reader;
+    if (reader && (!best || get_priority(reader) > get_priority(best))) best = reader;
   }
-  if (!newest) return MakeError(ErrorCode::kStale);
-  return InodeLocation{std::move(newest), node->attributes.inode};
+  if (!best) return MakeError(ErrorCode::kStale);
+  return InodeLocation{std::move(best), node->attributes.inode};
 }
 
 const Attributes* ImmutableFileSystem::FindFixedAttributes(fuse_ino_t id) const {

@@ -11,6 +11,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <set>
 
 #include "client/directory_cache.h"
 #include "fuse/device/file_system.h"
@@ -44,7 +45,7 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
     uint64_t lookup_count = 0;
     // Of a directory.
     fuse_ino_t parent = FUSE_ROOT_ID;
-    std::shared_ptr<ViewReader> reader;
+    std::shared_ptr<ViewReader> reader;  // Also of a block volume's file, which is the root of its tree.
     // The trees in which the kernel has looked the node up.
     absl::InlinedVector<std::weak_ptr<ViewReader>, 2> readers;
     RetainedRecord record;
@@ -70,6 +71,8 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root = kRootInode);
 
   Result<InodeLocation> LocateInode(fuse_ino_t node) override;
+  // A node is read from the tree with the highest rank, which is the likeliest to remain.
+  virtual int GetTreeRank(View /*view*/) const { return 0; }
 
   // Of the name that leads to the node `key`, in seconds.
   virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }
@@ -79,6 +82,14 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
 
  private:
   const Attributes* FindFixedAttributes(fuse_ino_t node) const override;
+  // Runs `kHandler`, and after kStale repeats it with each of the node's other trees.
+  template <auto kHandler, typename... Arguments>
+  Task<Status> RunOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  template <auto kHandler, typename... Arguments>
+  static void StartOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  // Returns whether `node` has a tree that has not failed with kStale.
+  bool RecordStaleTree(fuse_ino_t node, const std::weak_ptr<ViewReader>& tree);
+  static bool OwnsReader(const Attributes& attributes);
   static uint64_t HashKey(const NodeKey& key, uint64_t seed = 0);
   static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
   Node& FindOrAddNode(fuse_ino_t id);
@@ -89,6 +100,7 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   absl::node_hash_map<fuse_ino_t, Node> nodes_;
   mutable NodeIdTable node_ids_;  // A key's id never changes, so assigning it is no visible change.
   DirectoryCache directories_;
+  std::set<std::weak_ptr<ViewReader>, std::owner_less<>> stale_trees_;
 };
 
 }  // namespace rowan

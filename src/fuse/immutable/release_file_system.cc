@@ -20,6 +20,8 @@ constexpr Duration kLookupHoldTime = 2s;
 // An invalidation costs the users of a release their idle cached files, so it is repeated ever more rarely.
 constexpr Duration kMinInvalidationInterval = 1s;
 constexpr Duration kMaxInvalidationInterval = 30s;
+// While a LOOKUP of `current` waits, the kernel queues all other walks through that name, even those of pinned jobs.
+constexpr Duration kMaxLookupWaitTime = 250ms;
 // Gives the kernel time to send its FORGET.
 constexpr Duration kForgetDelay = 100ms;
 
@@ -28,14 +30,14 @@ std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}",
 }  // namespace
 
 ReleaseFileSystem::ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites,
-                                     ReleaseContent& content)
+                                     ReleaseContent& content, std::string channel_key)
     : ImmutableFileSystem(connection),
       device_(connection),
       client_(client),
       sites_(sites),
       content_(content),
       mount_time_(runtime().GetWallTime()),
-      pins_(runtime(), &connection.retained_memory()),
+      pins_(sites, &connection.retained_memory(), std::move(channel_key)),
       job_tag_(ComputeJobTag(connection.options().mount_point)),
       open_releases_(connection.runtime(), connection.options().mount_point) {}
 
@@ -54,6 +56,7 @@ Task<> ReleaseFileSystem::RestoreState() {
     const auto release = record.Load<Release>();
     releases_[release.number] = {release, std::move(record), runtime().Now()};
   }
+  UpdateTreeRanks();
   co_await pins_.Load();
   for (const ReleaseNumber number : pins_.ListPinnedReleases()) releases_.try_emplace(number);
   client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
@@ -62,6 +65,7 @@ Task<> ReleaseFileSystem::RestoreState() {
 }
 
 void ReleaseFileSystem::UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases) {
+  is_resolution_stalled_ = false;
   release_listing_.clear();
   for (const ReleaseNumber number : releases) release_listing_ += FormatLinkTarget(number);
   const fuse_ino_t release_list = GetNodeId(MakeKey(NodeKind::kReleaseList));
@@ -107,7 +111,14 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
   if (!number) {
     // The rest of a job that has lost its pin must not continue on another release.
     if (HasJobTag(thread_id, job_tag_)) co_return MakeError(ErrorCode::kStale);
-    ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
+    if (is_resolution_stalled_) co_return ReplyWithDeferredLink(request);
+    const Result<ReleaseNumber> current =
+        co_await RunWithTimeout(runtime(), kMaxLookupWaitTime, client_.ResolveCurrent());
+    if (current.code() == ErrorCode::kOutcomeUnknown) {
+      is_resolution_stalled_ = true;
+      co_return ReplyWithDeferredLink(request);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(number, current);
   }
   releases_[number].last_lookup_time = runtime().Now();
   const Attributes attributes =
@@ -116,6 +127,17 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
   entry.entry_timeout = 0;
   current_links_.AddLink(number, entry);
   co_return ReplyEntry(request, entry);
+}
+
+// The kernel has no such node, so it has no cached target. It may cut the target at the size, which is an upper bound.
+Status ReleaseFileSystem::ReplyWithDeferredLink(fuse_req_t request) {
+  ReleaseNumber index;
+  while (FindNode(GetNodeId(MakeKey(NodeKind::kDeferredLink, index))) != nullptr) ++index;
+  const Attributes attributes =
+      MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(ReleaseNumber(UINT64_MAX)).size());
+  fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kDeferredLink, index), attributes, nullptr);
+  entry.entry_timeout = 0;
+  return ReplyEntry(request, entry);
 }
 
 // It need not set `last_lookup_time`: only LookUpCurrent extends FindLeasedCurrent, by less than kLookupHoldTime.
@@ -140,18 +162,24 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
   if (!absl::SimpleAtoi(name, &value) || value == 0 || name != std::to_string(value)) co_return ReplyAbsent(request);
   const ReleaseNumber number(value);
   if (!IsKnownToKernel(number)) {
-    const bool is_pinned = pins_.FindPinnedRelease(fuse_req_ctx(request)->pid) == number;
+    const pid_t thread_id = fuse_req_ctx(request)->pid;
+    const ReleaseNumber pinned_release = pins_.FindPinnedRelease(thread_id);
+    const bool is_pinned = pinned_release == number;
     Result<Release> release = co_await client_.GetRelease(number, /*is_in_use=*/is_pinned);
-    // Neither a job whose release ended during a remount, nor a path walk whose release ended after it had resolved
-    // `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
+    // Neither a job whose release ended during a remount or after the loss of its pin, nor a path walk whose release
+    // ended after it had resolved `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
     const bool was_current = FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr;
-    if (release.code() == ErrorCode::kNotFound && (is_pinned || was_current)) co_return MakeError(ErrorCode::kStale);
+    if (release.code() == ErrorCode::kNotFound &&
+        (is_pinned || was_current || (!pinned_release && HasJobTag(thread_id, job_tag_)))) {
+      co_return MakeError(ErrorCode::kStale);
+    }
     ROWAN_CO_RETURN_IF_ERROR(release);
     ReleaseUse& use = releases_[number];
     if (!use.release) use.record = {&connection().retained_memory(), RecordKind::kRelease};
     use.record.Store(*release);
     use.release = *std::move(release);
     use.last_lookup_time = runtime().Now();
+    UpdateTreeRanks();
   }
   const Attributes attributes = MakeVirtualDirectoryAttributes(releases_.at(number).release->creation_time);
   co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), attributes, nullptr));
@@ -180,7 +208,8 @@ Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryRep
   } else {
     for (const ReleasedVolume& volume : releases_.at(number).release->volumes) {
       const NodeKey key = MakeDirectoryKey(volume.view.volume, kRootInode, number);
-      reply.AddSortedEntry(volume.name, GetNodeId(key), S_IFDIR, cookie++);
+      // A release does not say which of its volumes are block volumes, so the type is DT_UNKNOWN.
+      reply.AddSortedEntry(volume.name, GetNodeId(key), /*mode=*/0, cookie++);
     }
   }
   co_return reply.Send();
@@ -220,7 +249,13 @@ Task<Result<BufferList>> ReleaseFileSystem::ReadRange(fuse_ino_t node, const Ino
 Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
   const auto description = DescribeNode(node);
   if (!description) co_return co_await ImmutableFileSystem::ReadSymlink(request, node);
-  fuse_reply_readlink(request, FormatLinkTarget(description->second).c_str());
+  ReleaseNumber number = description->second;
+  if (description->first == NodeKind::kDeferredLink) {
+    ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
+    releases_[number].last_lookup_time = runtime().Now();
+    is_resolution_stalled_ = false;
+  }
+  fuse_reply_readlink(request, FormatLinkTarget(number).c_str());
   co_return Status{};
 }
 
@@ -250,17 +285,36 @@ std::vector<ReleaseNumber> ReleaseFileSystem::ListUsedReleases(const std::vector
            now > use.last_lookup_time + kLookupHoldTime;
   });
   std::vector<ReleaseNumber> used_releases;
+  std::vector<ReleaseNumber> due_releases;
   for (auto& [number, use] : releases_) {
     used_releases.push_back(number);
-    if (!contains(retiring_releases, number) || contains(pinned_releases, number) || now < use.next_invalidation_time) {
-      continue;
-    }
+    use.is_retiring = contains(retiring_releases, number);
+    if (!use.is_retiring || contains(pinned_releases, number) || now < use.next_invalidation_time) continue;
     use.invalidation_interval =
         std::clamp(2 * use.invalidation_interval, kMinInvalidationInterval, kMaxInvalidationInterval);
     use.next_invalidation_time = now + use.invalidation_interval;
-    invalidations_.Spawn(DropIdleEntries(number));
+    due_releases.push_back(number);
   }
+  UpdateTreeRanks();
+  if (!due_releases.empty()) invalidations_.Spawn(DropIdleEntries(std::move(due_releases)));
   return used_releases;
+}
+
+// A view that is in no used release has rank 0. Its reader lasts only while reads overlap, and keeps no release.
+void ReleaseFileSystem::UpdateTreeRanks() {
+  tree_ranks_.clear();
+  for (const auto& [number, use] : releases_) {
+    if (!use.release) continue;
+    for (const ReleasedVolume& volume : use.release->volumes) {
+      int& rank = tree_ranks_[volume.view];
+      rank = std::max(rank, use.is_retiring ? 1 : 2);
+    }
+  }
+}
+
+int ReleaseFileSystem::GetTreeRank(View view) const {
+  const auto found = tree_ranks_.find(view);
+  return found != tree_ranks_.end() ? found->second : 0;
 }
 
 std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<ReleaseNumber> releases) {
@@ -268,12 +322,16 @@ std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<Rel
   return open_releases_.SelectIdleReleases(std::move(releases));
 }
 
-Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
-  co_await device_.InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
+Task<> ReleaseFileSystem::DropIdleEntries(std::vector<ReleaseNumber> numbers) {
+  for (const ReleaseNumber number : co_await open_releases_.ListAttachedReleases()) std::erase(numbers, number);
+  for (const ReleaseNumber number : numbers) {
+    co_await device_.InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
+  }
   co_await runtime().Sleep(kForgetDelay);
-  if (!IsKnownToKernel(number)) co_return;
-  // It is in use. Until it is looked up again, getcwd takes it for deleted and the next invalidation cannot find it.
-  co_await device_.LookUpPath(FormatLinkTarget(number));
+  for (const ReleaseNumber number : numbers) {
+    // It is in use. Until it is looked up again, the next invalidation cannot find it.
+    if (IsKnownToKernel(number)) co_await device_.LookUpPath(FormatLinkTarget(number));
+  }
 }
 
 }  // namespace rowan

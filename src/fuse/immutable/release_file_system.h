@@ -3,6 +3,8 @@
 //
 // A release is in use (I14) while the kernel remembers the directory releases/N. When it is due to retire, that entry
 // is invalidated: the kernel then forgets it, unless an open file, a mapping or a working directory lies below it.
+// An invalidation detaches the mounts below the entry and fails getcwd in it, so it waits until /proc shows no such
+// use.
 #pragma once
 
 #include <map>
@@ -19,7 +21,9 @@ namespace rowan {
 
 class ReleaseFileSystem final : public ImmutableFileSystem {
  public:
-  ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites, ReleaseContent& content);
+  // `channel_key` is as for ProcessPins.
+  ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites, ReleaseContent& content,
+                    std::string channel_key);
   ~ReleaseFileSystem() override;
 
   // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
@@ -34,7 +38,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
 
  private:
   // The second part of the NodeKey of a node above the volumes; the third is its release.
-  enum class NodeKind : uint64_t { kRoot, kReleaseList, kCurrentLink, kRelease };
+  // A kDeferredLink is the `current` of one path walk, which its READLINK resolves. Its third part is an index.
+  enum class NodeKind : uint64_t { kRoot, kReleaseList, kCurrentLink, kRelease, kDeferredLink };
 
   struct ReleaseUse {
     // Absent until releases/N is looked up.
@@ -43,6 +48,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
     TimePoint last_lookup_time;
     TimePoint next_invalidation_time;
     Duration invalidation_interval{};
+    bool is_retiring = false;  // Or retired.
   };
 
   static NodeKey MakeKey(NodeKind kind, ReleaseNumber release = {});
@@ -52,6 +58,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   void Forget(fuse_ino_t node, int64_t lookup_count) override;
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> LookUpCurrent(fuse_req_t request);
+  Status ReplyWithDeferredLink(fuse_req_t request);
   Task<Status> LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name);
   Task<Status> LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number, std::string name);
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
@@ -64,7 +71,9 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
   void UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases);
   bool IsKnownToKernel(ReleaseNumber number) const;
-  Task<> DropIdleEntries(ReleaseNumber number);
+  Task<> DropIdleEntries(std::vector<ReleaseNumber> numbers);
+  int GetTreeRank(View view) const override;
+  void UpdateTreeRanks();
 
   DeviceConnection& device_;
   ReleaseClient& client_;
@@ -74,6 +83,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   WallTime mount_time_;
   std::string release_listing_;  // Of `releases`, as for RecordListing.
   std::map<ReleaseNumber, ReleaseUse> releases_;
+  std::map<View, int> tree_ranks_;  // Of the volumes of `releases_`.
+  bool is_resolution_stalled_ = false;
   ProcessPins pins_;
   const uint32_t job_tag_;
   OpenReleaseFinder open_releases_;

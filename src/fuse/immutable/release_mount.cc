@@ -27,7 +27,8 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
   if (cache_group) content.SetCacheGroup(*cache_group);
   options.is_read_only = true;
   DeviceConnection connection(runtime, supervisor, {options, ReleaseFileSystem::kCapabilities});
-  ReleaseFileSystem file_system(connection, client, sites, content);
+  ReleaseFileSystem file_system(connection, client, sites, content,
+                                fmt::format("{}/{}", options.disk_cache.cluster_id, options.source_name));
   if (options.prefetches) file_system.EnablePrefetching(options.source_name);
   co_await file_system.RestoreState();
   const Status status = co_await connection.Serve(file_system);
