@@ -1,5 +1,7 @@
 #include "nbd/nbd_connection.h"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <array>
 
@@ -30,7 +32,9 @@ NbdConnection::NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDe
       client_(client),
       activity_(activity),
       stream_(runtime, std::move(socket)),
-      memory_(kMaxConnectionBytes) {}
+      memory_(kMaxConnectionBytes) {
+  activity_.connections.push_back(this);
+}
 
 Task<Status> NbdConnection::Serve(Export served) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await client_.reader().RunQuery(GetAttributesQuery{kRootInode}));
@@ -77,7 +81,27 @@ Task<Status> NbdConnection::ReceiveRequests() {
     RequestResources resources{.token = activity_.request_token};
     resources.memory = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
     ROWAN_CO_ASSIGN_OR_RETURN(Buffer payload, co_await stream_.ReadBuffer(payload_size));
+    if (is_abandoned_) co_return MakeError(ErrorCode::kUnavailable, "the client has hung up with requests in flight");
+    // A request that was already buffered at the previous check was sent before any later hangup.
+    if (stream_.TakeReceiveFlag()) AbandonClosedConnections();
     tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(resources)));
+  }
+}
+
+void NbdConnection::AbandonClosedConnections() {
+  const std::vector<NbdConnection*>& connections = activity_.connections;
+  if (connections.size() < 2) return;
+  std::vector<pollfd> sockets;
+  sockets.reserve(connections.size());
+  for (const NbdConnection* connection : connections) sockets.push_back({.fd = connection->stream_.descriptor()});
+  while (poll(sockets.data(), sockets.size(), 0) < 0 && errno == EINTR) {
+  }
+  for (size_t index = 0; index < connections.size(); ++index) {
+    if ((sockets[index].revents & POLLHUP) == 0 || connections[index] == this) continue;
+    NbdConnection& closed = *connections[index];
+    closed.is_abandoned_ = true;
+    closed.tasks_.Cancel();
+    closed.reply_resources_.clear();
   }
 }
 
@@ -153,6 +177,7 @@ Task<Status> NbdConnection::WriteZeros(ByteRange range) {
 }
 
 void NbdConnection::QueueReply(const BufferList& reply, RequestResources resources) {
+  if (is_abandoned_) return;
   replies_.Append(reply);
   reply_resources_.push_back(std::move(resources));
   if (!std::exchange(is_sending_, true)) tasks_.Spawn(SendReplies());

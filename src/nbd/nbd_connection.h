@@ -2,7 +2,8 @@
 //
 // A request holds its share of the connection's memory from before its payload is read until its reply has been sent,
 // so a client that sends too fast or does not read is slowed down. Destroying the connection abandons its mutations,
-// which then cannot apply after a later one (I4).
+// which then cannot apply after a later one (I4). A client may hang up while its connection reads nothing, so each
+// connection checks the others before it starts a request.
 #pragma once
 
 #include "client/volume_client.h"
@@ -12,12 +13,15 @@
 
 namespace rowan::nbd {
 
+class NbdConnection;
+
 // Shared by a server's connections.
 struct ServerActivity {
   // With fewer requests in progress the main loop has idle time, and a thread hop only adds latency.
   static constexpr int kMinBusyRequestCount = 32;
 
   SendThreads send_threads;
+  std::vector<NbdConnection*> connections;
   // While this is set, new requests fail with NBD_ESHUTDOWN.
   bool is_stopping = false;
   // Counts the requests in progress: each holds a copy until its reply has been sent.
@@ -30,6 +34,8 @@ struct ServerActivity {
 class NbdConnection {
  public:
   NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket, ServerActivity& activity);
+  NbdConnection(const NbdConnection&) = delete;
+  ~NbdConnection() { std::erase(activity_.connections, this); }
 
   // Completes when the connection must be closed. `served.size` is read from the volume.
   Task<Status> Serve(Export served);
@@ -43,6 +49,8 @@ class NbdConnection {
 
   Task<Status> Negotiate(Negotiation& negotiation);
   Task<Status> ReceiveRequests();
+  // Abandons the requests, started or not, of the other connections whose clients have hung up.
+  void AbandonClosedConnections();
   Task<> HandleRequest(Request request, Buffer payload, RequestResources resources);
   Task<Result<BufferList>> ExecuteRequest(const Request& request, Buffer payload);
   Task<Result<BufferList>> Read(ByteRange range);
@@ -62,6 +70,7 @@ class NbdConnection {
   BufferList replies_;
   std::vector<RequestResources> reply_resources_;
   bool is_sending_ = false;
+  bool is_abandoned_ = false;
   TaskGroup tasks_;
 };
 

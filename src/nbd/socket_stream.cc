@@ -102,6 +102,7 @@ Task<Result<size_t>> SocketStream::Receive(std::span<char> destination) {
     is_drained_ = std::cmp_less(size, destination.size());
     if (size > 0) {
       bytes_since_suspension_ += size;
+      has_received_ = true;
       co_return static_cast<size_t>(size);
     }
     if (size == 0 || (errno != EAGAIN && errno != EINTR)) co_return MakeDisconnectError();

@@ -21,6 +21,10 @@ class SocketStream {
   // write, the stream may only be destroyed.
   Task<Status> Write(BufferList data, const Remote<Empty>* thread = nullptr);
 
+  int descriptor() const { return socket_->get(); }
+  // Whether the socket has delivered bytes since the previous call.
+  bool TakeReceiveFlag() { return std::exchange(has_received_, false); }
+
  private:
   Task<Result<size_t>> Receive(std::span<char> destination);
   // Returns the number of bytes that the socket has accepted.
@@ -35,6 +39,7 @@ class SocketStream {
   size_t bytes_since_suspension_ = 0;
   // Whether the last recv has emptied the socket, so that the next one would fail with EAGAIN.
   bool is_drained_ = false;
+  bool has_received_ = false;
 };
 
 }  // namespace rowan::nbd
