@@ -105,12 +105,17 @@ FileReader::Step FileReader::BeginAttempt(Operation& read) {
 Task<Result<VersionedAnswer>> FileReader::QueryMap(const Operation& read) {
   const ReadRequest& request = read.request;
   const Version cached_version = read.map != nullptr ? read.map->version : Version();
-  return read.source.RunQuery(
+  Task<Result<VersionedAnswer>> query = read.source.RunQuery(
       {request.view, request.floor, GetExtentsQuery{request.inode, GetMapRange(read), cached_version}});
+  return read.failed_map != nullptr ? RunWithTimeout(runtime_, kMaxRestartDelay, std::move(query)) : std::move(query);
 }
 
 FileReader::Step FileReader::AcceptMap(Operation& read, Result<VersionedAnswer>& response) {
   const Result<ExtentMap*> answer = GetExtentMap(response, /*may_be_unchanged=*/read.map != nullptr);
+  if (const std::shared_ptr<FileMap> failed_map = std::exchange(read.failed_map, nullptr)) {
+    if (!answer.ok() || (*answer)->extents == failed_map->extents.extents) return Step::kFinish;
+    ++restart_count_;
+  }
   if (!answer.ok()) return answer.code() == ErrorCode::kTooLarge ? Step::kReadFragmented : Fail(read, answer.status());
   ExtentMap& extents = **answer;
   const std::optional<LeaseTicket> ticket =
@@ -164,6 +169,12 @@ FileReader::Step FileReader::AcceptPayload(Operation& read, Result<BufferList>& 
   // If an object was collected after an overwrite or a relocation, the whole read starts again (I6).
   if (read.cache_alignment > 0) maps_.Erase(GetMapKey(read));
   const bool should_restart = data.code() == ErrorCode::kNotFound || runtime_.Now() < read.restart_deadline;
+  // Waiting for a store that is down takes longer. A map that was not queried may still prove to be outdated.
+  if (!should_restart && read.restart_deadline != TimePoint::min() && read.attempt_count < kMaxAttemptCount) {
+    read.failed_map = read.map;
+    read.response = MakePayloadError(request, data.status());
+    return BeginAttempt(read);
+  }
   if (!should_restart || read.attempt_count == kMaxAttemptCount) {
     return Fail(read, MakePayloadError(request, data.status()));
   }

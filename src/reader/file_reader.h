@@ -55,6 +55,8 @@ class FileReader {
     TimePoint restart_deadline;
     // Null until it has been found in the cache or queried.
     std::shared_ptr<FileMap> map;
+    // The cached map of an attempt that has failed late, whose error is in `response`, until the next map has arrived.
+    std::shared_ptr<FileMap> failed_map;
     std::unique_ptr<Speculation> speculation;
     Result<ReadResponse> response;
   };
@@ -68,7 +70,7 @@ class FileReader {
   // The steps of Read that do not wait. They are separate functions, so that their variables stay out of its frame,
   // which leaves the CPU's cache at each wait (journal/read-path.md). Those that return a Step choose the next one.
   Step BeginAttempt(Operation& read);
-  static Task<Result<VersionedAnswer>> QueryMap(const Operation& read);
+  Task<Result<VersionedAnswer>> QueryMap(const Operation& read);
   Step AcceptMap(Operation& read, Result<VersionedAnswer>& response);
   Task<Result<BufferList>> ReadPayload(Operation& read);
   Step AcceptPayload(Operation& read, Result<BufferList>& data);
