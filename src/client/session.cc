@@ -20,6 +20,11 @@ Operation ConvertToFeatureVersion2(Operation operation) {
   return operation;
 }
 
+bool IsBuffered(const Operation& operation) {
+  const auto* write = std::get_if<WriteData>(&operation);
+  return write != nullptr ? write->buffered.has_value() : std::holds_alternative<CommitAttributes>(operation);
+}
+
 }  // namespace
 
 bool IsVolumeDeleted(const Status& error) {
@@ -282,6 +287,8 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (!fence_error.ok() && error.code == ErrorCode::kUnavailable) {
       error = MakeError(error.code, "{}; {}", fence_error, error);
     }
+    // The shard recognizes a buffered change in the next session too, by its epoch and index.
+    if (error.code == ErrorCode::kSessionExpired && IsBuffered(request.mutation.operation)) co_return error;
     if (is_outcome_unknown && (BypassesDeduplication(error.code) || IsVolumeDeleted(error))) {
       co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
     }

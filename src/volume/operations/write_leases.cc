@@ -119,6 +119,14 @@ bool DequeueChange(LiveVolume& volume, Inode& file, uint64_t index, auto use) {
   return true;
 }
 
+// Whether the change `index` has already been applied or queued, and its result has expired with its session.
+bool IsRepeatedInNewSession(const OperationContext& context, const WriteLease& lease, uint64_t index) {
+  const bool is_known = index < lease.next_index || (index - lease.next_index < kBufferedChangeWindow &&
+                                                     (lease.queued_mask >> index % kBufferedChangeWindow & 1) != 0);
+  return is_known && context.feature_version >= kFeatureVersion4 &&
+         !LoadSession(context.volume, context.session)->continued_sessions.empty();
+}
+
 }  // namespace
 
 OperationResult ApplyUnlessLeased(const OperationContext& context, const Operation& operation) {
@@ -172,6 +180,10 @@ OperationResult ApplyBufferedWrite(const OperationContext& context, const WriteD
   if (!lease.epoch || lease.epoch != write.buffered->epoch) {
     return MakeError(ErrorCode::kIoError, "another host changed inode {} while this one was silent", write.inode);
   }
+  if (IsRepeatedInNewSession(context, lease, index)) {
+    if (!lease.has_foreign_attributes) return MakeResult(*file);
+    return MakeError(ErrorCode::kIoError, "a queued change of inode {} has failed", write.inode);
+  }
   if (index < lease.next_index || index - lease.next_index >= kBufferedChangeWindow) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "buffered change {} of inode {} is outside the window that starts at {}", index, write.inode,
@@ -188,6 +200,11 @@ OperationResult ApplyBufferedWrite(const OperationContext& context, const WriteD
   Status status;
   const auto apply = [&](const WriteData& queued) { status = ApplyNextChange(context, *file, queued); };
   while (status.ok() && DequeueChange(context.volume, file->value, lease.next_index, apply)) {
+  }
+  if (!status.ok() && context.feature_version >= kFeatureVersion4) {
+    // This flag makes the lease refuse all changes, so also a repetition of this one, whose result has the error.
+    file->value.write_lease.has_foreign_attributes = true;
+    context.volume.SaveInode(*file);
   }
   return MutationResult{.attributes = file->value.attributes, .queued_change_error = std::move(status)};
 }

@@ -139,6 +139,24 @@ TEST_F(QuotaTest, BrokenLeaseKeepsItsRoomUntilItsSessionEnds) {
   EXPECT_EQ(Append(other_file, 1), ErrorCode::kQuotaExceeded);
 }
 
+TEST_F(QuotaTest, RepetitionInANewSessionAppliesOnceAndReportsALostQueuedChange) {
+  SetVolumeQuota(kMiB);
+  LeasedFile file = CreateLeasedFile();
+  ASSERT_EQ(AppendBuffered(file, 10), ErrorCode::kOk);
+  ASSERT_TRUE(Apply(ExpireSessions{kVolume, {session}}).ok());
+  session = Mutate(OpenSession{.is_writer = true, .continued_sessions = {session}})->session;
+  const auto append_at = [&](uint64_t index, uint64_t length) {
+    file.next_index = index;
+    return AppendBuffered(file, length);
+  };
+  EXPECT_EQ(append_at(0, 10), ErrorCode::kOk);
+  EXPECT_EQ(GetAttributes(file.inode).size, 10);
+  EXPECT_EQ(append_at(2, 2 * kMiB), ErrorCode::kOk) << "it is only queued";
+  EXPECT_EQ(append_at(2, 2 * kMiB), ErrorCode::kOk);
+  EXPECT_EQ(append_at(1, 10), ErrorCode::kOk);
+  EXPECT_EQ(append_at(1, 10), ErrorCode::kIoError) << "the first result had the error of the queued change";
+}
+
 TEST_F(QuotaTest, BrokenLeaseReservesNothingAndItsLateWritesNeedRoom) {
   feature_version = kFeatureVersion3;
   SetVolumeQuota(kMiB);
