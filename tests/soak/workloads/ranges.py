@@ -29,8 +29,6 @@ MAX_LENGTHS = (100, 4096, 70_000, 1 << 20, MAX_CONTENT_SIZE)
 MAX_LENGTH_WEIGHTS = (30, 35, 27, 7, 1)
 # Longer than the 15 s after which the space of overwritten data returns.
 MAX_SNAPSHOT_AGE = 30
-# Deleted snapshots keep their space for a day. Each takes up to a tenth of the stores.
-MAX_DELETED_SNAPSHOT_COUNT = 5
 
 
 @dataclass
@@ -113,14 +111,13 @@ def run_exporter(target: Target, worker: Worker) -> None:
             call.value = export_file(worker.machine, f"{FILE_VOLUME}:{target.key}")
 
 
-def delete_snapshot(worker: Worker, name: str, *options: str, command: str = "delete") -> None:
+def delete_snapshot(worker: Worker, name: str, *options: str) -> None:
     with worker.record(ADMINISTRATOR, name, "delete-snapshot"):
-        worker.machine.run("snapshot", command, FILE_VOLUME, name, *options)
+        worker.machine.run("snapshot", "delete", FILE_VOLUME, name, *options)
 
 
 def run_snapshots(target: Target, worker: Worker) -> None:
     """The export of a snapshot is a read that takes effect during the call that created the snapshot."""
-    deleted_names: list[str] = []
     while worker.sleep(1):
         name = f"snapshot-{worker.create_unique_value()}"
         with worker.record(ADMINISTRATOR, name, "create-snapshot") as creation:
@@ -130,13 +127,7 @@ def run_snapshots(target: Target, worker: Worker) -> None:
             arguments = [0, REGION_SIZE, creation.start, creation.end]
             with worker.record("export", target.key, "read-snapshot", arguments=arguments) as call:
                 call.value = export_file(worker.machine, f"{FILE_VOLUME}@{name}:{target.key}")
-        if worker.random.random() < 0.8:
-            delete_snapshot(worker, name, "--purge")
-        else:
-            delete_snapshot(worker, name)
-            deleted_names.append(name)
-        if len(deleted_names) > MAX_DELETED_SNAPSHOT_COUNT:
-            delete_snapshot(worker, deleted_names.pop(0), command="purge")
+        delete_snapshot(worker, name, *(["--purge"] if worker.random.random() < 0.8 else []))
 
 
 def apply_change(content: bytearray, write: Call) -> None:
