@@ -107,7 +107,9 @@ class CacheGroupTest : public testing::Test {
   // By default the host has no disk cache, so each of its reads asks the group or a site.
   Task<> RunHost(SharingHost* host, Runtime& runtime) {
     RpcClient rpc_client(runtime);
-    ServerPool sites(rpc_client, {NodeKind::kSite, cluster_.ListEndpoints(NodeKind::kSite), "site-0"});
+    ServerPool sites(
+        rpc_client,
+        {.kind = NodeKind::kSite, .servers = cluster_.ListEndpoints(NodeKind::kSite), .preferred_server = "site-0"});
     EXPECT_THAT(co_await sites.Connect(), IsOk());
     const auto find_endpoint = [host](Address) -> Task<Result<LocalEndpoint>> {
       co_return LocalEndpoint{host->machine.name(), host->namespace_id};

@@ -62,7 +62,9 @@ class GatewayOverflowTest : public testing::Test {
   // By default the host has no disk cache, so each of its reads asks a server.
   Task<> RunHost(RenderHost* host, std::string site_name, Runtime& runtime) {
     RpcClient rpc_client(runtime);
-    ServerPool sites(rpc_client, {NodeKind::kSite, cluster_.ListEndpoints(NodeKind::kSite), site_name});
+    ServerPool sites(
+        rpc_client,
+        {.kind = NodeKind::kSite, .servers = cluster_.ListEndpoints(NodeKind::kSite), .preferred_server = site_name});
     EXPECT_THAT(co_await sites.Connect(), IsOk());
     const std::unique_ptr<DiskCache> disk_cache =
         co_await DiskCache::Open(runtime, {.capacity_bytes = disk_cache_bytes_});
