@@ -5,6 +5,7 @@
 #include "admin/admin_client.h"
 #include "cli/backup_status.h"
 #include "cli/commands.h"
+#include "cli/obsolete_settings.h"
 #include "cli/snapshot_arguments.h"
 #include "cluster/recovery_commands.h"
 
@@ -142,7 +143,13 @@ Status RunPromote(const GlobalOptions& options, const VolumeArguments& arguments
   ROWAN_ASSIGN_OR_RETURN(BackupStatus status, WaitForRevert(*admin, volume));
   // Undoing a demotion is no failover: the source and the commands of an earlier promotion are obsolete.
   if (previous.is_demoted) status = {};
-  ROWAN_RETURN_IF_ERROR(AdaptRecoveryCommands(*admin, status.recovery_commands));
+  std::vector<std::string>& commands = status.recovery_commands;
+  std::vector<std::string> removals;
+  if (status.has_recovery_commands) {
+    ROWAN_ASSIGN_OR_RETURN(removals, ListRemovalCommands(*admin, volume, commands));
+  }
+  ROWAN_RETURN_IF_ERROR(AdaptRecoveryCommands(*admin, commands));
+  commands.insert(commands.begin(), removals.begin(), removals.end());
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
   std::string text = fmt::format("Volume {} is writable.", volume.name);
   if (status.mirror) {

@@ -35,7 +35,7 @@ struct CopyOptions {
   std::function<void(InodeMetadata&)> adapt_metadata;
   std::function<void(TargetChange, const std::string& path)> report_change;
   // Receives each name of the source that is not a directory, whether or not it is copied.
-  std::function<void(const Attributes&)> report_source_file;
+  std::function<Task<Status>(InodeId, std::string path)> report_source_file;
   // If set, an error that concerns only one entry is passed to it, and the copy continues.
   std::function<void(const Status&)> report_failure;
 };

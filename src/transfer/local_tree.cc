@@ -91,6 +91,10 @@ class LocalTree::Inode final : public TreeInode {
         directory_(std::move(directory)),
         name_(std::move(name)),
         descriptor_(std::move(descriptor)) {}
+  // A directory that is no copy, or whose copy has failed, must not stay writable.
+  ~Inode() override {
+    if (mode_to_restore_ && descriptor_) fchmod(descriptor(), *mode_to_restore_);
+  }
 
   Task<Result<std::vector<Entry>>> ListNextEntries() override {
     std::vector<Entry> entries;
@@ -168,6 +172,7 @@ class LocalTree::Inode final : public TreeInode {
   Task<Status> RestrictAccess(uint32_t mode, uint32_t user_id) override {
     co_return co_await RunJob([&]() -> Status {
       ROWAN_RETURN_IF_ERROR(CheckCall(fchmod(descriptor(), mode), "cannot set the mode"));
+      mode_to_restore_.reset();
       return CheckCall(fchown(descriptor(), user_id, -1), "cannot set the owner");
     });
   }
@@ -241,6 +246,7 @@ class LocalTree::Inode final : public TreeInode {
     if (tree_.is_writable_ && S_ISDIR(mode) && (mode & S_IRWXU) != S_IRWXU) {
       const int result = fchmodat(directory_->get(), name_.c_str(), (mode & ALLPERMS) | S_IRWXU, AT_SYMLINK_NOFOLLOW);
       ROWAN_RETURN_IF_ERROR(CheckCall(result, "cannot make the directory writable"));
+      mode_to_restore_ = mode & ALLPERMS;
     }
     // O_NONBLOCK, in case a FIFO has replaced the file.
     const int flags = O_RDONLY | O_NOFOLLOW | O_CLOEXEC | (S_ISDIR(mode) ? O_DIRECTORY : O_NONBLOCK);
@@ -326,7 +332,8 @@ class LocalTree::Inode final : public TreeInode {
   std::string name_;
   std::once_flag open_flag_;
   Status open_status_;
-  SharedDescriptor descriptor_;
+  SharedDescriptor descriptor_;  // Null again after Finish.
+  std::optional<mode_t> mode_to_restore_;
   uint64_t written_size_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <set>
 
 #include "transfer/local_metadata.h"
 #include "transfer/local_tree.h"
@@ -133,24 +134,55 @@ bool IsAtOrBelow(const std::string& path, const std::string& ancestor) {
   return ancestor == "/" || path == ancestor || path.starts_with(ancestor + '/');
 }
 
-// Describes the `marks` of a snapshot that concern `path`, and returns the others. An unfinished import concerns
-// everything below its path.
-std::multimap<InodeId, UnfinishedFile> DescribeUnfinishedFiles(std::vector<UnfinishedFile> marks,
-                                                               const std::string& path,
-                                                               std::vector<std::string>& descriptions) {
-  std::multimap<InodeId, UnfinishedFile> other_marks;
-  for (UnfinishedFile& mark : marks) {
-    if (IsAtOrBelow(mark.path, path) || IsAtOrBelow(path, mark.path)) {
-      descriptions.push_back(DescribeUnfinishedFile(mark));
-    } else {
-      other_marks.emplace(mark.inode, std::move(mark));
+// Describes the unfinished files and imports that concern the export of `path` from a snapshot.
+class UnfinishedFileFinder {
+ public:
+  UnfinishedFileFinder(VolumeTree& volume, std::string path, std::vector<std::string>& descriptions)
+      : volume_(volume), path_(std::move(path)), descriptions_(descriptions) {}
+
+  Task<Status> LoadMarks() {
+    ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await volume_.reader.RunQuery(ListUnfinishedQuery()));
+    for (const UnfinishedFile& mark : page.files) {
+      listed_inodes_.insert(mark.inode);
+      // An unfinished import concerns everything below its path.
+      if (IsAtOrBelow(mark.path, path_) || IsAtOrBelow(path_, mark.path)) {
+        descriptions_.push_back(DescribeUnfinishedFile(mark));
+      } else {
+        other_marks_.emplace(mark.inode, mark);
+      }
     }
+    if (page.files.size() < kMaxSnapshotMarks) co_return Status();
+    queries_each_file_ = volume_.client.feature_version() >= kFeatureVersion4;
+    if (!queries_each_file_) {
+      descriptions_.push_back(fmt::format("possibly other files, because a version lists only {}", kMaxSnapshotMarks));
+    }
+    co_return Status();
   }
-  if (marks.size() >= kMaxSnapshotMarks) {
-    descriptions.push_back(fmt::format("possibly other files, because a version lists only {}", kMaxSnapshotMarks));
+
+  // A mark has only one path of a file with several links, and a snapshot lists only its first marks.
+  Task<Status> CheckFile(InodeId inode, std::string relative_path) {
+    while (const auto mark = other_marks_.extract(inode))
+      descriptions_.push_back(DescribeUnfinishedFile(mark.mapped()));
+    if (!queries_each_file_ || listed_inodes_.contains(inode)) co_return Status();
+    ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await volume_.window.Run(QueryMark(inode)));
+    if (page.files.empty()) co_return Status();
+    const std::string separator = path_ == "/" || relative_path.empty() ? "" : "/";
+    descriptions_.push_back(fmt::format("a host has not finished {:?}", path_ + separator + relative_path));
+    co_return Status();
   }
-  return other_marks;
-}
+
+ private:
+  Task<Result<UnfinishedPage>> QueryMark(InodeId inode) {
+    co_return co_await volume_.reader.RunQuery(ListUnfinishedQuery{.inode = inode});
+  }
+
+  VolumeTree& volume_;
+  const std::string path_;
+  std::vector<std::string>& descriptions_;
+  std::set<InodeId> listed_inodes_;
+  std::multimap<InodeId, UnfinishedFile> other_marks_;  // Those outside `path_` that have not been described.
+  bool queries_each_file_ = false;
+};
 
 }  // namespace
 
@@ -210,14 +242,9 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   const Result<TreeInode::Pointer> source = co_await WalkPath(volume, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(WalkPath(volume, path), options.copy));
-  ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage marks, co_await reader.RunQuery(ListUnfinishedQuery()));
-  auto other_marks = DescribeUnfinishedFiles(std::move(marks.files), JoinPath(path), progress.unfinished_files);
-  // A mark has only one path of a file with several links.
-  options.copy.report_source_file = [&](const Attributes& file) {
-    while (const auto mark = other_marks.extract(file.inode)) {
-      progress.unfinished_files.push_back(DescribeUnfinishedFile(mark.mapped()));
-    }
-  };
+  UnfinishedFileFinder finder(volume, JoinPath(path), progress.unfinished_files);
+  ROWAN_CO_RETURN_IF_ERROR(co_await finder.LoadMarks());
+  options.copy.report_source_file = std::bind_front(&UnfinishedFileFinder::CheckFile, &finder);
 
   // A block volume is always copied, because several writes can have the same modification time.
   options.copy.ignores_times |= client.volume().is_block;

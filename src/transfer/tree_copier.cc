@@ -102,6 +102,7 @@ class TreeCopier {
   struct HardLinkedInode {
     Future<Result<LinkTarget>> first_copy;
     uint32_t unvisited_link_count = 0;
+    WallTime change_time{};  // At the first visit.
   };
 
   void RecordResult(const std::string& path, const Status& status) {
@@ -223,10 +224,16 @@ class TreeCopier {
   // Copies anything but a directory; the later names of a hard-linked inode become links.
   Task<Status> CopyFileOrLink(TreeInode& source, const Destination& destination) {
     const Attributes& attributes = source.attributes();
-    if (options_.report_source_file) options_.report_source_file(attributes);
+    if (options_.report_source_file) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await options_.report_source_file(attributes.inode, destination.path));
+    }
     if (attributes.link_count <= 1) co_return (co_await CopyFile(source, destination)).status();
-    const auto [position, is_first] =
-        hard_linked_inodes_.try_emplace(GetInodeKey(source), HardLinkedInode{{}, attributes.link_count});
+    const auto [position, is_first] = hard_linked_inodes_.try_emplace(
+        GetInodeKey(source), HardLinkedInode{{}, attributes.link_count, attributes.change_time});
+    // The first copy would have other content, if the file has been rewritten or another one has got its number.
+    if (position->second.change_time != attributes.change_time) {
+      co_return MakeError(ErrorCode::kConflict, "the file changed after the copy of another link to its inode");
+    }
     const Future<Result<LinkTarget>> first_copy = position->second.first_copy;
     if (--position->second.unvisited_link_count == 0) hard_linked_inodes_.erase(position);
     if (is_first) first_copy.Set(co_await CopyFile(source, destination));

@@ -228,3 +228,45 @@ def test_recovered_patterns_come_with_all_overlapping_restrictions(clusters):
     run_mirror(primary, standby)
     commands = [command for command in promote_and_recover(standby) if " access " in command]
     assert commands == [f"rowan access grant farm {grant}" for grant in grants]
+
+
+def switch_and_recover(active, standby):
+    switch_volume(active, standby)
+    promote_and_recover(standby)
+
+
+def test_switch_back_recovers_a_release_from_before_the_first_switch(clusters, fuse):
+    primary, standby = clusters
+    for content in (b"good", b"broken"):
+        import_file(primary, "assets:texture", content)
+        primary.run("release", "publish", "assets")
+    switch_and_recover(primary, standby)
+    standby.run("release", "publish", "assets", f"assets@{list_snapshots(standby)[0][0]}")
+    switch_and_recover(standby, primary)
+    assert (primary.mount_release("assets").path / "current/assets/texture").read_bytes() == b"good"
+
+
+def test_switch_back_recovers_revocations_and_removed_quotas(clusters):
+    primary, standby = clusters
+    primary.run("release", "publish", "assets")
+    for grant in ("vendor --volume assets --write", "vendor --volume as*", "vendor --channel *", "farm --volume *"):
+        primary.run("access", "grant", *grant.split())
+    quota_options = (["--default-user"], ["--user", 5001])
+    for options in quota_options:
+        primary.run("volume", "quota", "assets", *options, "1M")
+    switch_and_recover(primary, standby)
+    standby.run("access", "revoke", "vendor")
+    for options in quota_options:
+        standby.run("volume", "quota", "assets", *options, "--remove")
+    switch_and_recover(standby, primary)
+    assert primary.run_json("access", "list")["grants"] == standby.run_json("access", "list")["grants"]
+    assert primary.run_json("volume", "quota", "assets") == standby.run_json("volume", "quota", "assets")
+
+
+def test_promotion_revokes_no_grant_that_other_volumes_need(clusters):
+    primary, standby = clusters
+    standby.run("volume", "create", "local")
+    standby.run("access", "grant", "farm", "--volume", "*")
+    run_mirror(primary, standby)
+    [comment] = standby.run_json("volume", "promote", "assets")["recovery_commands"]
+    assert comment.startswith("#") and comment.endswith("rowan access revoke farm --volume '*'")

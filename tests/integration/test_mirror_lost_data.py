@@ -65,3 +65,14 @@ def test_block_mirror_keeps_its_version_until_lost_data_is_overwritten(clusters)
     import_file(primary, "disk", b"n" * 100)
     assert run_mirror(primary, standby, "disk")["skipped_snapshots"] == ["damaged"]
     assert export_file(standby, "disk").rstrip(b"\0") == b"n" * 100
+
+
+@pytest.mark.long_running
+@pytest.mark.xfail(reason="KB42: lost data of a block volume stops its mirror", raises=AssertionError)
+def test_block_mirror_goes_on_despite_lost_data(clusters):
+    primary, standby = clusters
+    primary.run("volume", "create", "disk", "--block", "1M")
+    import_file(primary, "disk", MARKER)
+    damage_file(primary, MARKER)
+    primary.run("mirror", "disk", "--to", standby.config, check=False)
+    assert standby.run_json("volume", "show", "disk")["mirror"]["source_version"] > 0

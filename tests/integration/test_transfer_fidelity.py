@@ -1,5 +1,6 @@
 """An import or export that succeeds has made an exact copy, and no copy is more accessible than its source."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -371,3 +372,52 @@ def test_import_slows_down_under_a_rate_limit(cluster, source):
     create_many_files(source, 600)
     cluster.run("limit", "set", "--host", "*", "--requests", 100)
     assert cluster.run_json("import", source, "assets", "--io-timeout", 4)["copied_file_count"] == 600
+
+
+def test_later_name_is_not_linked_to_the_copy_of_other_content(cluster, source):
+    create_files(source, "a/texture")
+    (source / "b").mkdir()
+    os.link(source / "a/texture", source / "b/texture")
+    # Rewrites the file before its second name is examined, when the first one has been read.
+    prefix = build_preload(cluster, "rewrite", f"""
+        static volatile int is_read;
+        int fstat(int descriptor, void* status) {{
+          char link[64], path[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", descriptor);
+          readlink(link, path, sizeof path - 1);
+          int result = syscall(SYS_fstat, descriptor, status);
+          if (strstr(path, "/texture")) is_read = 1;
+          return result;
+        }}
+        int fstatat(int directory, const char* name, void* status, int flags) {{
+          static int count;
+          if (!strcmp(name, "texture") && __sync_fetch_and_add(&count, 1) == 1) {{
+            while (!is_read) usleep(1000);
+            truncate("{source}/a/texture", 1);
+          }}
+          return syscall(SYS_newfstatat, directory, name, status, flags);
+        }}""")
+    assert "the file changed" in run_with_prefix(cluster, prefix, "import", source, "assets").stderr
+
+
+def test_export_keeps_the_mode_of_a_directory_that_it_does_not_copy(cluster, source):
+    create_files(source, "frame")
+    cluster.run("import", source, "assets")
+    directory = cluster.root / "copy/archive"
+    create_files(directory, "old.log")
+    directory.chmod(0o555)
+    for arguments in (["assets:frame", directory], ["assets", directory.parent, "--delete", "--exclude", "*.log"]):
+        cluster.run("export", *arguments)
+        assert stat.S_IMODE(directory.stat().st_mode) == 0o555
+
+
+def test_export_names_unfinished_files_beyond_the_list_of_a_snapshot(cluster, fuse):
+    mount = cluster.mount("assets").path
+    create_files(mount, "other/first")
+    with contextlib.ExitStack() as files:
+        for path in [f"other/{index}" for index in range(256)]:
+            files.enter_context((mount / path).open("wb", buffering=0)).write(b"half")
+        create_files(mount, "shot/finished")
+        files.enter_context((mount / "shot/frame").open("wb", buffering=0)).write(b"half")
+        [description] = cluster.run_json("export", "assets:shot", cluster.root / "copy")["unfinished_files"]
+    assert '"/shot/frame"' in description

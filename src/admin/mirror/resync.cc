@@ -82,8 +82,14 @@ class Resync {
       history.source_version = copy->second;
       history.target_version = snapshot.version;
       history.time = snapshot.creation_time;
-      // Each cluster has its own hidden snapshots, whose names can be equal by chance.
-      if (!IsHiddenSnapshotName(snapshot.name) && source_versions[snapshot.name] == copy->second) {
+      // The source has a release's snapshot under another name, and the target must find that version to copy it.
+      // Before feature version 4 it would delete the snapshot as unlisted. Other hidden names can be equal only by
+      // chance.
+      const bool is_common = IsHiddenSnapshotName(snapshot.name)
+                                 ? snapshot.name.starts_with(kReleaseSnapshotPrefix) &&
+                                       link_.target.groups.topology().HasFeatureVersion(kFeatureVersion4)
+                                 : source_versions[snapshot.name] == copy->second;
+      if (is_common) {
         history.snapshots[snapshot.name] = copy->second;
       }
     }

@@ -57,6 +57,7 @@ struct BackupStatus {
   InodeId last_inode;
   // Of a promoted mirror: its own snapshot for each version of its source that it still has.
   std::map<Version, Version> copied_versions;
+  bool has_recovery_commands = false;  // Tells an empty list from none.
 };
 
 // A fresh read.

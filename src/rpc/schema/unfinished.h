@@ -44,6 +44,10 @@ struct ListUnfinishedQuery {
   bool omits_open_files = false;
   std::string cursor;
 
+  static constexpr size_t kBaseFieldCount = 2;
+  // For a snapshot, from feature version 4 on: the answer has only the number of this file, if it is unfinished.
+  InodeId inode;
+
   QueryProperties GetProperties() const {
     return {InodeId(), RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
   }

@@ -309,9 +309,8 @@ Status PromoteMirror(const OperationContext& context) {
   return {};
 }
 
-std::vector<std::string> LoadRecoveryCommands(LiveVolume& volume) {
-  return LoadStored<std::vector<std::string>>(volume.store(), volume.MakeKey(VolumeTable::kRecoveryCommands))
-      .value_or(std::vector<std::string>());
+std::optional<std::vector<std::string>> LoadRecoveryCommands(LiveVolume& volume) {
+  return LoadStored<std::vector<std::string>>(volume.store(), volume.MakeKey(VolumeTable::kRecoveryCommands));
 }
 
 }  // namespace rowan::volume

@@ -16,6 +16,7 @@ MirrorRound* FindMirrorRound(LiveVolume& volume, SessionId session);
 OperationResult ApplyMirrorWrite(const OperationContext& context, MirrorRound& round, const WriteData& write);
 Status PromoteMirror(const OperationContext& context);
 
-std::vector<std::string> LoadRecoveryCommands(LiveVolume& volume);
+// Absent until an update has ended, and after a demotion.
+std::optional<std::vector<std::string>> LoadRecoveryCommands(LiveVolume& volume);
 
 }  // namespace rowan::volume

@@ -70,7 +70,10 @@ Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& r
   BackupStatus status{volume->GetVisibleVersion(), schedule.interval, schedule.keep_count, state.revert.has_value()};
   if (state.mirror) {
     status.mirror = MakeMirrorStatus(*state.mirror);
-    status.recovery_commands = LoadRecoveryCommands(*volume);
+    if (std::optional<std::vector<std::string>> commands = LoadRecoveryCommands(*volume)) {
+      status.recovery_commands = *std::move(commands);
+      status.has_recovery_commands = true;
+    }
     if (state.mirror->is_promoted) status.copied_versions = LoadLocalVersions(*volume);
   }
   status.is_demoted = state.is_demoted;

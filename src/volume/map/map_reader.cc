@@ -283,7 +283,11 @@ Result<Answer> MapReader::AnswerTyped(const GetUsageQuery&) {
 
 Result<Answer> MapReader::AnswerTyped(const ListSnapshotsQuery&) { return Answer(std::vector<SnapshotInfo>()); }
 
-Result<Answer> MapReader::AnswerTyped(const ListUnfinishedQuery&) {
+Result<Answer> MapReader::AnswerTyped(const ListUnfinishedQuery& query) {
+  if (query.inode) {
+    ROWAN_ASSIGN_OR_RETURN(const Inode* file, FindInode(query.inode));
+    return Answer(file->writers.empty() ? UnfinishedPage() : UnfinishedPage{{{query.inode}}});
+  }
   const UnfinishedList* list = map_.Find<UnfinishedList>(snapshot_, InodeId());
   return Answer(list != nullptr ? UnfinishedPage{list->files} : UnfinishedPage());
 }

@@ -1,0 +1,116 @@
+#include "cli/obsolete_settings.h"
+
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "cluster/grant_rules.h"
+#include "rpc/schema/backup.h"
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/release_admin.h"
+#include "rpc/schema/user_quota.h"
+
+namespace rowan {
+namespace {
+
+bool HasCommand(const std::vector<std::string>& commands, std::string_view prefix) {
+  return std::ranges::any_of(commands, [&](const std::string& command) { return command.starts_with(prefix); });
+}
+
+std::string FormatGrantTarget(const Grant& grant) {
+  return fmt::format("{} --{} '{}'", grant.client_name, GetScopeName(grant.scope), grant.target_name);
+}
+
+std::set<std::string> ListRecoveredChannels(const std::vector<std::string>& recovery_commands) {
+  std::set<std::string> channels;
+  for (const std::string& command : recovery_commands) {
+    const std::vector<std::string> words = absl::StrSplit(command, ' ');
+    if (words.size() > 3 && words[1] == "release") channels.insert(words[3]);
+  }
+  return channels;
+}
+
+// Whether `grant` covers a volume that has never been a mirror, or a channel other than `recovered_channels`.
+Result<bool> CoversLocalTarget(AdminClient& admin, const Grant& grant,
+                               const std::set<std::string>& recovered_channels) {
+  if (grant.scope == GrantScope::kChannel) {
+    ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
+    return std::ranges::any_of(channels, [&](const ChannelOverview& channel) {
+      return CoversTarget(grant, channel.name) && !recovered_channels.contains(channel.name);
+    });
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest()));
+  for (const VolumeOverview& overview : overviews) {
+    const VolumeInfo& volume = overview.info;
+    if (!CoversTarget(grant, volume.name)) continue;
+    const Result<BackupStatus> status = admin.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
+    if (!status.ok() || !status->mirror) return true;
+  }
+  return false;
+}
+
+Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const std::vector<std::string>& recovery_commands,
+                      std::vector<std::string>& commands) {
+  const std::set<std::string> channels = ListRecoveredChannels(recovery_commands);
+  std::vector<Grant> grants = admin.topology().grants;
+  // The widest come first, because a grant cannot be revoked while a pattern covers its target.
+  std::ranges::sort(grants, [](const Grant& left, const Grant& right) { return HasPrecedence(right, left); });
+  std::vector<Grant> kept_grants;
+  for (const Grant& grant : grants) {
+    const auto is_covered = [&](const std::string& name) { return CoversTarget(grant, name); };
+    const bool applies =
+        grant.scope == GrantScope::kVolume ? is_covered(volume.name) : std::ranges::any_of(channels, is_covered);
+    // Each cluster has its own mirror grants.
+    if (applies && !grant.may_mirror &&
+        !HasCommand(recovery_commands, "rowan access grant " + FormatGrantTarget(grant))) {
+      ROWAN_ASSIGN_OR_RETURN(const bool is_shared, CoversLocalTarget(admin, grant, channels));
+      const bool is_overriding = std::ranges::any_of(kept_grants, [&](const Grant& other) {
+        return other.client_name == grant.client_name && other.scope == grant.scope &&
+               CoversTarget(other, grant.target_name);
+      });
+      const std::string command = "rowan access revoke " + FormatGrantTarget(grant);
+      if (!is_shared && !is_overriding) {
+        commands.push_back(command);
+        continue;
+      }
+      commands.push_back(fmt::format("# The source lacks this grant, which {}: {}",
+                                     is_shared ? "also applies to others in this cluster" : "overrides a pattern",
+                                     command));
+    }
+    kept_grants.push_back(grant);
+  }
+  return {};
+}
+
+Status AddQuotaRemovals(AdminClient& admin, const VolumeInfo& volume, const std::vector<std::string>& recovery_commands,
+                        std::vector<std::string>& commands) {
+  const auto add_removal = [&](std::string_view option) {
+    const std::string prefix = fmt::format("rowan volume quota {} {} ", volume.name, option);
+    if (!HasCommand(recovery_commands, prefix)) commands.push_back(prefix + "--remove");
+  };
+  for (std::optional<uint32_t> first_user_id = 0; first_user_id;) {
+    ROWAN_ASSIGN_OR_RETURN(const UserQuotaPage page,
+                           admin.CallVolume(ListUserQuotasRequest{volume.group, volume.id, *first_user_id}));
+    // The default goes first, so that it never applies to a user whose setting has just been removed.
+    if (*first_user_id == 0 && page.default_quota_bytes > 0) add_removal("--default-user");
+    for (const auto& [user_id, quota] : page.users) {
+      if (!quota.is_default) add_removal(fmt::format("--user {}", user_id));
+    }
+    first_user_id = page.next_user_id;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const VolumeInfo& volume,
+                                                     const std::vector<std::string>& recovery_commands) {
+  std::vector<std::string> commands;
+  ROWAN_RETURN_IF_ERROR(AddRevocations(admin, volume, recovery_commands, commands));
+  if (!volume.is_block && admin.topology().HasFeatureVersion(kFeatureVersion3)) {
+    ROWAN_RETURN_IF_ERROR(AddQuotaRemovals(admin, volume, recovery_commands, commands));
+  }
+  return commands;
+}
+
+}  // namespace rowan

@@ -1,0 +1,17 @@
+// The commands that remove what this cluster still has for a promoted volume, but its source no longer had. Without
+// them, a failback would bring back the grants that were revoked while the other cluster was active.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+
+namespace rowan {
+
+// `recovery_commands` are the source's, and follow the result. A revocation that cannot run, or that would also affect
+// other volumes or channels of this cluster, is a shell comment.
+Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const VolumeInfo& volume,
+                                                     const std::vector<std::string>& recovery_commands);
+
+}  // namespace rowan
