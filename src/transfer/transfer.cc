@@ -161,8 +161,9 @@ class UnfinishedFileFinder {
 
   // A mark has only one path of a file with several links, and a snapshot lists only its first marks.
   Task<Status> CheckFile(InodeId inode, std::string relative_path) {
-    while (const auto mark = other_marks_.extract(inode))
+    while (const auto mark = other_marks_.extract(inode)) {
       descriptions_.push_back(DescribeUnfinishedFile(mark.mapped()));
+    }
     if (!queries_each_file_ || listed_inodes_.contains(inode)) co_return Status();
     ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await volume_.window.Run(QueryMark(inode)));
     if (page.files.empty()) co_return Status();

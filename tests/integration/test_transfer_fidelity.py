@@ -351,6 +351,18 @@ def test_keep_going_passes_a_lost_file_and_import_repairs_it(cluster, source):
     assert describe_tree(export_volume(cluster)) == describe_tree(source)
 
 
+def test_keep_going_passes_a_file_with_too_many_damaged_fragments(create_cluster):
+    cluster = create_cluster("--stores", 7, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "assets")
+    source, marker = cluster.root / "source", b"damaged fragment"
+    source.mkdir()
+    (source / "damaged").write_bytes(marker * (MIB // len(marker)))
+    cluster.run("import", source, "assets")
+    damage_file(cluster, marker)
+    result = cluster.run("export", "assets", cluster.root / "copy", "--keep-going", "--io-timeout", 3, check=False)
+    assert "too few stores have object" in result.stderr and "1 of the entries failed" in result.stderr
+
+
 def test_export_names_unfinished_file_that_it_reaches_by_another_link(cluster, fuse):
     mount = cluster.mount("assets").path
     create_files(mount, "a/frame", "b/other")
