@@ -5,10 +5,12 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <vector>
 
 #include "base/checksum.h"
+#include "client/state_file.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -41,6 +43,18 @@ std::vector<Path> ListDirectory(const Path& directory) {
   return paths;
 }
 
+// A hard link needs no flush of data, and follows the floor of the mount that goes on writing `session_file`.
+std::error_code KeepFloor(const Path& session_file) {
+  std::string link = session_file;
+  const bool is_backup = link.ends_with(kBackupSuffix);
+  link.insert(link.size() - (is_backup ? std::strlen(kBackupSuffix) : 0), kDetachedFloorSuffix);
+  std::error_code error;
+  std::filesystem::remove(link, error);
+  create_hard_link(session_file, link, error);
+  if (error) copy_file(session_file, link, error);
+  return error;
+}
+
 }  // namespace
 
 std::string CanonicalizeTargetPath(const std::string& path) {
@@ -58,8 +72,10 @@ Result<std::string> CreateDetachedDirectory(const std::string& state_directory) 
   const std::string directory = fmt::format("{}/{}{}", state_directory, kDetachedPrefix, getpid());
   ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(directory, 0700));
   for (const Path& path : ListDirectory(state_directory)) {
-    std::error_code error;
-    if (path.filename().string().starts_with(kSessionFilePrefix)) rename(path, directory / path.filename(), error);
+    const std::string name = path.filename();
+    if (!name.starts_with(kSessionFilePrefix) || name.find(kDetachedFloorSuffix) != std::string::npos) continue;
+    std::error_code error = KeepFloor(path);
+    if (!error) rename(path, directory / path.filename(), error);
     if (error) return MakeSystemError(error.value(), fmt::format("cannot move {:?} to {:?}", path.string(), directory));
   }
   return directory;

@@ -16,7 +16,7 @@ std::string CanonicalizeTargetPath(const std::string& path);
 Result<std::string> GetDefaultStateDirectory(ClusterId cluster_id, const std::string& target_path);
 
 // For a mount that has left its mount point but is still in use. Moves its session id to a new subdirectory, which it
-// returns, so that the next mount can have `state_directory` without closing this one's session.
+// returns, so that the next mount can have `state_directory` without closing this one's session. The floors stay.
 Result<std::string> CreateDetachedDirectory(const std::string& state_directory);
 // Removes the subdirectories that the calling process, or one that has ended, has created.
 void RemoveDetachedDirectories(const std::string& state_directory);

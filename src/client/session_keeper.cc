@@ -37,6 +37,11 @@ Task<Status> SessionKeeper::Start() {
   SavedState saved = options_.state_path.empty() ? SavedState() : co_await state_file_.Load<SavedState>();
   if (saved.volume != volume_.id) saved = {};
   reader_.RaiseFloor(saved.floor);
+  if (!options_.state_path.empty()) {
+    StateFile detached_file(pool_.runtime(), options_.state_path + kDetachedFloorSuffix);
+    const auto detached = co_await detached_file.Load<SavedState>();
+    if (detached.volume == volume_.id) reader_.RaiseFloor(detached.floor);
+  }
   ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
   tasks_.Spawn(RunRenewals(/*is_resumed=*/false));
   tasks_.Spawn(RunFloorSaver());

@@ -12,6 +12,11 @@
 
 namespace rowan {
 
+inline constexpr char kBackupSuffix[] = ".backup";
+// Of a link to the session file of a mount that has left the state directory. Only its floor counts. No volume's name
+// has a '+'.
+inline constexpr char kDetachedFloorSuffix[] = "+detached";
+
 class StateFile {
  public:
   // `path` is on `runtime.disk()`. `record` has a third copy, with which a successor does not depend on the disk.
@@ -34,7 +39,7 @@ class StateFile {
   }
 
  private:
-  std::string GetBackupPath() const { return path_ + ".backup"; }
+  std::string GetBackupPath() const { return path_ + kBackupSuffix; }
   Task<std::optional<std::string>> LoadBytes();
   Task<> SaveBytes(std::string bytes);
   Task<Status> WriteCopies(std::string bytes);

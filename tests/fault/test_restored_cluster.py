@@ -53,6 +53,21 @@ def test_killed_nbd_server_keeps_its_floor(cluster):
         server.start()
 
 
+def test_floor_outlasts_a_lazy_unmount(cluster):
+    cluster.run("volume", "create", "shots")
+    back_up_cluster(cluster)
+    mount = cluster.mount("shots", "--io-timeout", 3)
+    (mount.path / "scene").write_text("new")
+    root_descriptor = os.open(mount.path, os.O_PATH)
+    try:
+        restore_cluster(cluster)
+        subprocess.run(["fusermount3", "-uz", mount.path], check=True)
+        with pytest.raises(CommandError, match="floor|restored from a backup"):
+            mount.start()
+    finally:
+        os.close(root_descriptor)
+
+
 def test_restored_cluster_stays_refused_after_more_commits(cluster):
     cluster.run("volume", "create", "shots")
     survivor = cluster.mount("shots", "--io-timeout", 2).path
