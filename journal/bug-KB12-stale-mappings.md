@@ -20,6 +20,9 @@ reading and writing costs a validation. Without watches, polling now also drops 
 The first version always waited. Beside `sendfile` loops, each growth searches `/proc` (`page-cache.md`), and 2,000 rewrites
 no longer finished in 300 s on a busy machine. So slow updates have a budget per inode, beyond which that host lags.
 
+It also trusted the watch after a cancelled change of its own host, which may still apply and revokes nothing. Such a failure
+now starts a refresh: `test_mapping_follows_an_own_change_that_applies_after_its_caller_was_killed`.
+
 Still open: a load from a present page sends no request and pages have no expiry, so a stopped or cut-off mount stays stale. The
 expected failure is in `test_mount_kernel_limits.py`.
 

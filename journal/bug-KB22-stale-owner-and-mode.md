@@ -7,9 +7,9 @@ now has a lease or a watch on its permissions (bug-KB12), so a `chown` returns o
 accepts a late owner only while a host is stopped, restarted or on a slow link, and after a `chown` of 0.4 s or more. Cost: a
 validation for an open whose permissions are not leased.
 
-Still open: a lazily unmounted mount without CAP_SYS_PTRACE cannot reach an inode that only other users have open. It depends on
-the reply to the check, which a concurrent write makes the kernel ignore. Holding back this host's writes from the LOOKUP until
-the next GETATTR has been applied might fix that, and has not been tried.
+A lazily unmounted mount without CAP_SYS_PTRACE cannot reach an inode that only other users have open. It depends on the reply
+to the check, which a concurrent write makes the kernel ignore. So this host's writes now pause from the LOOKUP until that reply
+has been applied (`WritePauses`), for less than a second. A check without a LOOKUP has no such pause.
 
-Tests: `test_new_owner_can_change_the_mode_through_an_earlier_descriptor` in `test_mount_kernel_state.py`, and an expected
-failure in `test_mount_kernel_limits.py`.
+Tests: `test_new_owner_can_change_the_mode_through_an_earlier_descriptor` and
+`test_access_uses_the_current_mode_on_a_detached_mount` in `test_mount_kernel_state.py`.

@@ -53,6 +53,7 @@ struct ViewReader::LeasedState {
 
   // The cached answer, or one that follows from other leases.
   std::optional<Result<Answer>> AnswerLocally(LeaseClaim claim, VolumeId volume, const Query& query) {
+    if (std::holds_alternative<WatchInodeQuery>(query)) return std::nullopt;  // Its cached answer is not fresh.
     if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, query)) return entry->answer;
     if (const auto* get = std::get_if<GetAttributesQuery>(&query); get != nullptr && get->is_for_traversal) {
       if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, GetAttributesQuery{get->inode})) {

@@ -3,7 +3,6 @@
 import ctypes
 import fcntl
 import mmap
-import multiprocessing
 import os
 import signal
 import subprocess
@@ -14,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, requires_root, run, run_concurrently
+from mount_support import MIB, requires_root, run_concurrently
 from test_mount_kernel_state import is_waiting_for_mount
 from test_mount_page_cache import append_bytes
 from test_mount_split_calls import IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform
@@ -111,41 +110,3 @@ def test_hidden_write_is_atomic_with_small_requests(shots_cluster):
                 lambda: [write_buffers(writer.fileno(), [bytearray([value]) * MIB]) for value in range(10)],
                 lambda: [is_uniform(os.pread(reader.fileno(), MIB, 0)) for _ in range(100)])
     assert all(uniformities)
-
-
-@requires_root
-@pytest.mark.xfail(reason="KB22: access uses an old mode if the mount cannot reach a file that is being written",
-                   raises=AssertionError, strict=False)
-def test_access_uses_the_current_mode_on_a_detached_mount(shots_cluster):
-    remote_path = shots_cluster.mount("shots").path / "log"
-    remote_path.touch()
-    os.chown(remote_path, 1234, 1234)
-    shots_cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
-    local = shots_cluster.mount("shots")
-    root = os.open(local.path, os.O_PATH)
-    has_started = multiprocessing.Event()
-
-    def append_continuously():
-        os.setuid(1234)
-        descriptor = os.open("log", os.O_WRONLY | os.O_APPEND, dir_fd=root)
-        while os.write(descriptor, b"x"):
-            has_started.set()
-
-    writer = multiprocessing.Process(target=append_continuously)
-    writer.start()
-    wrong_count = 0
-    try:
-        has_started.wait()
-        run("umount", "--lazy", local.path)
-        for index in range(40):
-            remote_path.chmod(0o644 if index % 2 else 0o600)
-            os.setresuid(4321, 4321, 0)
-            try:
-                wrong_count += os.access("log", os.R_OK, dir_fd=root) != index % 2
-            finally:
-                os.setresuid(0, 0, 0)
-    finally:
-        writer.kill()
-        writer.join()
-        os.close(root)
-    assert wrong_count == 0

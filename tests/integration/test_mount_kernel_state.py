@@ -5,6 +5,7 @@ import ctypes
 import errno
 import fcntl
 import mmap
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -17,6 +18,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, acquire_leases, expect_errno, requires_root, run, start_python
+from test_mount_exerciser import punch_hole
 from test_mount_page_cache import INTERFERENCE_SCRIPT, PAGE, append_bytes, count_resident_pages, read_with_sendfile
 from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
 
@@ -66,13 +68,13 @@ def act_as_user():
 
 
 @contextlib.contextmanager
-def pause_gateways(cluster):
-    for name in cluster.list_nodes("gateway"):
+def pause_nodes(cluster, names):
+    for name in names:
         cluster.pause_node(name)
     try:
         yield
     finally:
-        for name in cluster.list_nodes("gateway"):
+        for name in names:
             cluster.resume_node(name)
 
 
@@ -222,6 +224,24 @@ def test_stat_refreshes_a_mapping_whose_modification_time_was_restored(paths):
             assert mapping[:] == b"n"
 
 
+def test_mapping_follows_an_own_change_that_applies_after_its_caller_was_killed(shots_cluster, paths):
+    followers = set(shots_cluster.list_nodes("meta")) - {shots_cluster.get_leader("shots")}
+    with open(paths[0], "w+b", 0) as file:
+        for _ in range(4):
+            os.pwrite(file.fileno(), b"x" * PAGE, 0)
+            with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+                process = multiprocessing.Process(target=punch_hole, args=(file.fileno(), 0, PAGE))
+                assert mapping[:1] == b"x"
+                with pause_nodes(shots_cluster, followers):
+                    process.start()
+                    wait_until(lambda: is_waiting_for_mount(Path(f"/proc/{process.pid}")), "fallocate waits")
+                    process.kill()
+                    time.sleep(0.15)  # The mount cancels the request after 0.1 s. Its leases must outlast the pause.
+                process.join()
+                os.fstat(file.fileno())
+                wait_until(lambda: mapping[:] == paths[1].read_bytes(), "the mapping has the file's content", 15)
+
+
 def test_own_changes_and_stat_drop_no_pages(paths):
     with open(paths[0], "w+b", 0) as file:
         file.truncate(64 * PAGE)
@@ -289,18 +309,12 @@ def test_read_into_a_mapping_is_saved_although_its_pages_are_dropped(shots_clust
         with mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(2) as executor:
             mapping[:] = bytes(len(mapping))
             # The READ waits for the stores, with its buffer pinned. Saving unchanged pages needs no store.
-            stores = shots_cluster.list_nodes("store")
             reader_id = executor.submit(threading.get_native_id).result()
-            for name in stores:
-                shots_cluster.pause_node(name)
-            try:
+            with pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
                 read = executor.submit(os.preadv, source.fileno(), [mapping], 0)
                 wait_until(lambda: is_waiting_for_mount(Path(f"/proc/self/task/{reader_id}")), "the read waits")
                 os.chmod(paths[1], 0o600)
                 os.close(os.open(paths[0], os.O_RDONLY))
-            finally:
-                for name in stores:
-                    shots_cluster.resume_node(name)
             assert read.result() == len(expected)
             mapping.flush()
     assert paths[1].read_bytes() == expected
@@ -388,7 +402,7 @@ os.ftruncate(descriptor, 2)"""
         os.close(directory)
         process.stdout.readline()
         acquire_leases(paths[0].stat)
-        with pause_gateways(shots_cluster):
+        with pause_nodes(shots_cluster, shots_cluster.list_nodes("gateway")):
             process.stdin.write(b"\n")
             process.stdout.readline()
             wait_until(lambda: is_waiting_for_mount(Path(f"/proc/{process.pid}")), "ftruncate waits")
@@ -479,9 +493,45 @@ signal.setitimer(signal.ITIMER_REAL, 0)"""
     paths[1].write_bytes(b"x" * MIB)
     with start_python(script, paths[0]) as process:
         process.stdout.readline()
-        with pause_gateways(shots_cluster):
+        with pause_nodes(shots_cluster, shots_cluster.list_nodes("gateway")):
             process.stdin.write("\n")
             # Each attempt of the kernel would be interrupted after 3 s.
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(8)
     assert process.returncode == 0
+
+
+@requires_root
+def test_access_uses_the_current_mode_on_a_detached_mount(shots_cluster):
+    remote_path = shots_cluster.mount("shots").path / "log"
+    remote_path.touch()
+    os.chown(remote_path, 1234, 1234)
+    shots_cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+    local = shots_cluster.mount("shots")
+    root = os.open(local.path, os.O_PATH)
+    has_started = multiprocessing.Event()
+
+    def append_continuously():
+        os.setuid(1234)
+        descriptor = os.open("log", os.O_WRONLY | os.O_APPEND, dir_fd=root)
+        while os.write(descriptor, b"x"):
+            has_started.set()
+
+    writer = multiprocessing.Process(target=append_continuously)
+    writer.start()
+    wrong_count = 0
+    try:
+        has_started.wait()
+        run("umount", "--lazy", local.path)
+        for index in range(40):
+            remote_path.chmod(0o644 if index % 2 else 0o600)
+            os.setresuid(4321, 4321, 0)
+            try:
+                wrong_count += os.access("log", os.R_OK, dir_fd=root) != index % 2
+            finally:
+                os.setresuid(0, 0, 0)
+    finally:
+        writer.kill()
+        writer.join()
+        os.close(root)
+    assert wrong_count == 0

@@ -1,5 +1,6 @@
 #include "fuse/live/inode_watcher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "lease/lease_keys.h"
@@ -97,8 +98,6 @@ std::optional<Attributes> InodeWatcher::FindCover(InodeId inode, Usage usage) {
 
 Task<Result<Attributes>> InodeWatcher::AcquireWatch(InodeId inode, Usage usage, Duration max_retry_delay) {
   for (Duration delay = kMinRetryDelay;; delay *= 2) {
-    // The reader would answer the query of a watch that is held from its cache, and that answer is not fresh.
-    if (HoldsWatch(inode, usage.is_readable)) co_return co_await client_.reader().RunQuery(GetAttributesQuery{inode});
     Result<Attributes> attributes = co_await client_.reader().RunQuery(MakeWatchQuery(inode, usage.is_readable));
     if (!attributes.ok() || HoldsWatch(inode, usage.is_readable) || delay > max_retry_delay) co_return attributes;
     co_await runtime_.Sleep(delay);
@@ -154,6 +153,15 @@ void InodeWatcher::RemoveHandle(InodeId id, uint64_t handle) {
   inodes_by_key_.erase(GetContentKey(client_.volume().id, id));
   inodes_by_key_.erase(GetPermissionsKey(client_.volume().id, id));
   inodes_.erase(found);
+}
+
+Task<Status> InodeWatcher::RunChange(InodeId id, Task<Status> change) {
+  absl::Cleanup on_failure = [&] {
+    if (const auto found = inodes_.find(id); found != inodes_.end()) RequestRefresh(found->second);
+  };
+  const Status status = co_await change;
+  if (status.ok() || status.code == ErrorCode::kInterrupted) std::move(on_failure).Cancel();
+  co_return status;
 }
 
 bool InodeWatcher::IsContentCurrent(InodeId id) {
@@ -226,7 +234,11 @@ void InodeWatcher::RequestRefresh(const SharedInode& inode) {
   if (!is_running_) return;
   ++inode->request_count;
   inode->changed.NotifyAll();
-  if (!std::exchange(inode->is_refreshing, true)) refreshes_.Spawn(RunRefreshes(inode));
+  if (std::exchange(inode->is_refreshing, true)) return;
+  // The refresh belongs to no request, although a handler may have asked for it.
+  const uint64_t request_id = std::exchange(current_task_context, 0);
+  refreshes_.Spawn(RunRefreshes(inode));
+  current_task_context = request_id;
 }
 
 Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes) {

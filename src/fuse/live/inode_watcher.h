@@ -48,6 +48,9 @@ class InodeWatcher final : public ExternalCache {
   // `removed_inode`, so its permissions can wait for the sweep.
   Task<> ReplaceReturnedLeases(InodeId removed_inode = {});
 
+  // Refreshes `inode` if this host's `change` fails or is cancelled. It may still apply, and would revoke no watch.
+  Task<Status> RunChange(InodeId inode, Task<Status> change);
+
   // Whether the kernel has every change of the content that has returned on another host.
   bool IsContentCurrent(InodeId inode);
   // The opposite, but false if no handle can use the kernel's size or pages.

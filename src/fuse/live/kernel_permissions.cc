@@ -66,6 +66,7 @@ Task<> KernelPermissions::RunUpdate(InodeId inode) {
     Entry* const entry = entries_.Find(inode);
     if (entry == nullptr) break;
     entry->needs_update = false;
+    entry->is_unreachable = !permissions && handles_.contains(inode);
     if (!permissions) break;
     if (HasPermissions(entry->attributes, *permissions) &&
         (permissions->link_count > 0 || entry->attributes.link_count == 0)) {
@@ -130,6 +131,10 @@ void KernelPermissions::RecordMutation(const Operation& operation, const Mutatio
   } else {
     UpdateEntry(*entry, attributes);
   }
+}
+
+void KernelPermissions::RecordUndisturbedCheck(InodeId inode) {
+  if (Entry* const entry = entries_.Find(inode)) entry->is_unreachable = false;
 }
 
 void KernelPermissions::RecordUnsentAttributes(const Attributes& attributes) {

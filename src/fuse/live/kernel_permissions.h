@@ -27,6 +27,8 @@ class KernelPermissions {
     bool has_changed = false;
     // The permissions have changed since the last update began.
     bool needs_update = false;
+    // No update could reach the open inode after the last change: see WritePauses.
+    bool is_unreachable = false;
     // A change has removed access, and the kernel is not known to have it.
     bool has_pending_restriction = false;
     // The owner before another host's last chown, until the inode is closed. The kernel may have checked a call of that
@@ -52,6 +54,8 @@ class KernelPermissions {
   void RecordMutation(const Operation& operation, const MutationResult& result);
   // For current attributes that the kernel has not requested.
   void RecordUnsentAttributes(const Attributes& attributes);
+  // For the reply to a check that nothing can overtake.
+  void RecordUndisturbedCheck(InodeId inode);
   // Null if nothing is known. The pointer is valid until the next call that records attributes.
   const Entry* Find(InodeId inode) { return entries_.Find(inode); }
 

@@ -8,13 +8,16 @@ namespace rowan {
 
 Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, ChangeKind kind, Task<Status> handler) {
   const auto file = FindOpenFile(node);
-  co_return co_await file->RunChange(thread_id, kind, std::move(handler));
+  co_return co_await watcher_.RunChange(InodeId(node), file->RunChange(thread_id, kind, std::move(handler)));
 }
 
 Task<Status> LiveFileSystem::RunWrite(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
                                       fuse_file_info file) {
-  return RunChange(node, file.writepage ? 0 : fuse_req_ctx(request)->pid, ChangeKind::kWrite,
-                   Write(request, node, std::move(data), offset, file));
+  Task<Status> handler = Write(request, node, std::move(data), offset, file);
+  if (file.writepage) return RunChange(node, /*thread_id=*/0, ChangeKind::kWrite, std::move(handler));
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  return RunChange(node, thread_id, ChangeKind::kWrite,
+                   write_pauses_.RunWrite(InodeId(node), thread_id, std::move(handler)));
 }
 
 Task<Status> LiveFileSystem::RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
@@ -34,7 +37,9 @@ Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_
 Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
                                                 fuse_file_info file) {
   Task<Status> handler = ChangeAttributes(request, node, values, mask, file);
-  if ((mask & FUSE_SET_ATTR_SIZE) == 0 || file.fh == 0 || !IsOpenForWriting(InodeId(node))) co_return co_await handler;
+  if ((mask & FUSE_SET_ATTR_SIZE) == 0 || file.fh == 0 || !IsOpenForWriting(InodeId(node))) {
+    co_return co_await watcher_.RunChange(InodeId(node), std::move(handler));
+  }
   const Status status = co_await CheckSambaTruncation(node, fuse_req_ctx(request)->pid, values.st_size);
   if (status.code == ErrorCode::kWouldBlock) co_return ReplyError(request, ETXTBSY);  // A sharing violation in SMB.
   ROWAN_CO_RETURN_IF_ERROR(status);

@@ -186,13 +186,15 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
     }
     if (call.kind == CallKind::kUnknown && is_ambiguous) {
       status = co_await WriteHiddenCallAtEnd(thread_id, write, is_deferred, data);
-      if (status.code == ErrorCode::kConflict)
+      if (status.code == ErrorCode::kConflict) {
         ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefuseAmbiguousWrite(part));
+      }
     }
   }
   const uint64_t kernel_end_offset = write.offset + data.size();
-  if (status.code == ErrorCode::kConflict)
+  if (status.code == ErrorCode::kConflict) {
     status = co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
+  }
   ROWAN_CO_RETURN_IF_ERROR(status);
   // The kernel would crop a mapped store to an append that has followed another host's.
   if (write.is_append && open_file->write_end_offset() > kernel_end_offset) {

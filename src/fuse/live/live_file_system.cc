@@ -140,6 +140,12 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
   }
+  if (const auto* entry = kernel_permissions_.Find(found->inode);
+      entry != nullptr && entry->is_unreachable && IsOpenForWriting(found->inode)) {
+    co_await write_pauses_.PauseWrites(found->inode, caller.thread_id());
+    // A notification of the size would make the kernel discard the check's reply too.
+    std::ignore = co_await page_cache_.RefreshSize(found->inode);
+  }
   if (S_ISREG(found->mode) && IsPartial(*found)) {
     found = co_await page_cache_.PreparePartialReply(*found);
   } else if (S_ISREG(found->mode)) {
@@ -235,6 +241,8 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     co_await page_cache_.PrepareReply(attributes);
   }
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
+  if (write_pauses_.RecordCheck(attributes.inode, thread_id))
+    kernel_permissions_.RecordUndisturbedCheck(attributes.inode);
   // Programs take a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
   // A path shows the same blocks on every host.

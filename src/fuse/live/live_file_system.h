@@ -18,6 +18,7 @@
 #include "fuse/live/privilege_remover.h"
 #include "fuse/live/split_reads.h"
 #include "fuse/live/split_writes.h"
+#include "fuse/live/write_pauses.h"
 #include "fuse/page_cache/page_baselines.h"
 #include "fuse/page_cache/page_cache.h"
 
@@ -168,6 +169,7 @@ class LiveFileSystem final : public FileSystem {
   MovedDirectories moved_directories_;
   PendingTruncations pending_truncations_;
   KernelPermissions kernel_permissions_;
+  WritePauses write_pauses_{connection()};
   PermissionChecker permissions_;
   AttributeResolver resolver_;
   PrivilegeRemover privileges_;
