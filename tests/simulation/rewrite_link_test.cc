@@ -12,6 +12,8 @@ class RewriteLinkTest : public ScenarioTest {
     for (int number = 0; cluster_->FindLeader(volume_.group) == cluster_->FindLeader(kCatalogGroup); ++number) {
       volume_ = cluster_->CreateVolume(fmt::format("shots-{}", number));
     }
+    // Recoding would pack the results into a few objects.
+    ASSERT_THAT(Run(cluster_->CallCatalog(SetRedundancyRequest{{}, volume_.name, Redundancy::kCopies})), IsOk());
     client_ = &MountVolume({}, volume_.name);
   }
 
@@ -33,8 +35,11 @@ class RewriteLinkTest : public ScenarioTest {
 TEST_F(RewriteLinkTest, StoreThatTheLeaderCannotReachKeepsItsShare) {
   cluster_->SetLinkCut(cluster_->FindLeader(volume_.group), "store-0", true);
   constexpr uint64_t kFileCount = 40;
-  for (uint64_t count = 0; count < kFileCount; ++count) CompactNewFile();
-  ASSERT_THAT(WaitForCleanStorage(), IsOk());
+  for (uint64_t count = 0; count < kFileCount; ++count) {
+    CompactNewFile();
+    // Its peers pass the deletions on. Until then store-0 is the fullest, and is avoided for that reason.
+    ASSERT_THAT(WaitForCleanStorage(), IsOk());
+  }
   // Its share is three fifths of the objects.
   EXPECT_GT(Run(cluster_->CallNode("store-0", GetStoreStatusRequest{}))->object_count, kFileCount / 4);
 }

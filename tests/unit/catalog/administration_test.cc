@@ -137,6 +137,7 @@ TEST(Stores, DrainThenRemove) {
   ASSERT_THAT(cluster.Call(DrainNodeRequest{.name = "store-0"}), IsOk());
   EXPECT_THAT(cluster.Call(DrainNodeRequest{.name = "store-1"}), IsError(ErrorCode::kInvalidArgument, "2 failure"));
   ASSERT_TRUE(cluster.WaitUntil([&] { return CountGroupsOf(cluster, "store-0") == 0; }));
+  cluster.simulator().RunFor(1s);  // Its next heartbeat shows that it has no objects.
   ASSERT_THAT(cluster.Call(RemoveNodeRequest{.name = "store-0"}), IsOk());
   cluster.GetHost("store-0").Kill();
   cluster.simulator().RunFor(10s);
