@@ -104,8 +104,9 @@ Task<Status> Session::ResolveAbandonedMutations() {
                            status.code == ErrorCode::kSessionExpired ||
                            // Every attempt had a generation of the fenced gateway.
                            (status.code == ErrorCode::kFenced && !pool_.options().allows_failover);
-  if (!is_resolved)
+  if (!is_resolved) {
     co_return status.ok() ? MakeError(ErrorCode::kCorrupt, "the shard has deleted an absent pin") : status;
+  }
   resolved_count_ = std::max(resolved_count_, count);
   for (const uint64_t sequence : sequences) state_.abandoned_sequences.erase(sequence);
   record_.Store(state_);
