@@ -163,15 +163,18 @@ TEST_F(NodeFailureTest, OneCheckFindsALostObjectAmongSeveralSamples) {
     cluster_->StartNode(name);
     ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
   }
-  CreateWrittenFile(client, "frame");
+  CreateFiles(client, 20);
   for (const std::string& name : stores) GetHost(name).Kill();
   for (const std::string& name : stores) {
     GetHost(name).RestoreDiskImage();
     cluster_->StartNode(name);
   }
   cluster_->RunFor(3s);
+  // A new leader's first sample begins with the oldest objects.
+  ASSERT_THAT(Run(cluster_->StopNode(cluster_->FindLeader(volume_.group))), IsOk());
+  cluster_->RunFor(2s);
   EXPECT_THAT(Run(cluster_->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}))->problems,
-              testing::Contains(testing::HasSubstr("are lost")));
+              testing::Contains(testing::HasSubstr("at least 20 objects")));
 }
 
 TEST_F(NodeFailureTest, DrainingMetaServerVotesAfterARestart) {

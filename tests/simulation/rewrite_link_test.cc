@@ -6,9 +6,9 @@ namespace {
 
 class RewriteLinkTest : public ScenarioTest {
  protected:
-  void SetUp() override {
-    StartCluster(
-        {.store_count = 5, .configure = [](NodeConfig& config) { config.meta.shard.compaction_interval = 1h; }});
+  void StartCopiedVolume(size_t store_count) {
+    StartCluster({.store_count = store_count,
+                  .configure = [](NodeConfig& config) { config.meta.shard.compaction_interval = 1h; }});
     for (int number = 0; cluster_->FindLeader(volume_.group) == cluster_->FindLeader(kCatalogGroup); ++number) {
       volume_ = cluster_->CreateVolume(fmt::format("shots-{}", number));
     }
@@ -33,6 +33,7 @@ class RewriteLinkTest : public ScenarioTest {
 };
 
 TEST_F(RewriteLinkTest, StoreThatTheLeaderCannotReachKeepsItsShare) {
+  StartCopiedVolume(/*store_count=*/5);
   cluster_->SetLinkCut(cluster_->FindLeader(volume_.group), "store-0", true);
   constexpr uint64_t kFileCount = 40;
   for (uint64_t count = 0; count < kFileCount; ++count) {
@@ -45,11 +46,13 @@ TEST_F(RewriteLinkTest, StoreThatTheLeaderCannotReachKeepsItsShare) {
 }
 
 TEST_F(RewriteLinkTest, RewritesAvoidACutLinkBetweenTwoStores) {
+  // Every group has both stores, so only store-2 can execute a rewrite.
+  StartCopiedVolume(/*store_count=*/3);
   cluster_->SetLinkCut("store-0", "store-1", true);
   int slow_count = 0;
-  for (int count = 0; count < 80; ++count) slow_count += CompactNewFile() >= 900ms ? 1 : 0;
+  for (int count = 0; count < 25; ++count) slow_count += CompactNewFile() >= 900ms ? 1 : 0;
   // Each of the two stores fails once a minute.
-  EXPECT_LE(slow_count, 8);
+  EXPECT_LE(slow_count, 4);
 }
 
 }  // namespace
