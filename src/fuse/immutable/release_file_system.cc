@@ -136,8 +136,23 @@ Status ReleaseFileSystem::ReplyWithDeferredLink(fuse_req_t request) {
   const Attributes attributes =
       MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(ReleaseNumber(UINT64_MAX)).size());
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kDeferredLink, index), attributes, nullptr);
-  entry.entry_timeout = 0;
+  entry.entry_timeout = entry.attr_timeout = 0;
   return ReplyEntry(request, entry);
+}
+
+Task<Result<ReleaseNumber>> ReleaseFileSystem::ResolveDeferredLink() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const ReleaseNumber number, co_await client_.ResolveCurrent());
+  releases_[number].last_lookup_time = runtime().Now();
+  is_resolution_stalled_ = false;
+  co_return number;
+}
+
+// An lstat of `current` fails whenever a walk through it would.
+Task<Status> ReleaseFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  if (const auto description = DescribeNode(node); description && description->first == NodeKind::kDeferredLink) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ResolveDeferredLink());
+  }
+  co_return co_await ImmutableFileSystem::GetAttributes(request, node, file);
 }
 
 // It need not set `last_lookup_time`: only LookUpCurrent extends FindLeasedCurrent, by less than kLookupHoldTime.
@@ -251,9 +266,7 @@ Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node)
   if (!description) co_return co_await ImmutableFileSystem::ReadSymlink(request, node);
   ReleaseNumber number = description->second;
   if (description->first == NodeKind::kDeferredLink) {
-    ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
-    releases_[number].last_lookup_time = runtime().Now();
-    is_resolution_stalled_ = false;
+    ROWAN_CO_ASSIGN_OR_RETURN(number, co_await ResolveDeferredLink());
   }
   fuse_reply_readlink(request, FormatLinkTarget(number).c_str());
   co_return Status{};

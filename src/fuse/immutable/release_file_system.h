@@ -38,7 +38,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
 
  private:
   // The second part of the NodeKey of a node above the volumes; the third is its release.
-  // A kDeferredLink is the `current` of one path walk, which its READLINK resolves. Its third part is an index.
+  // A kDeferredLink is the `current` of one path walk, which its READLINK or GETATTR resolves. Its third part is an
+  // index.
   enum class NodeKind : uint64_t { kRoot, kReleaseList, kCurrentLink, kRelease, kDeferredLink };
 
   struct ReleaseUse {
@@ -59,6 +60,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> LookUpCurrent(fuse_req_t request);
   Status ReplyWithDeferredLink(fuse_req_t request);
+  Task<Result<ReleaseNumber>> ResolveDeferredLink();
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name);
   Task<Status> LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number, std::string name);
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
