@@ -1,0 +1,8 @@
+# A killed server is not replaced while its state disk is frozen (open)
+
+- **Found by:** an independent model-run test of the releases.
+- **Symptom:** Reads of a release mount block from the death of its serving process until the disk thaws.
+- **Cause, by reading:** A thread that writes to the frozen disk cannot exit, and keeps the descriptor table, whose end
+  the supervisor waits for. A successor would also write its pid file and open its disk cache before it serves.
+- **Fix:** None was built. Disk threads need a descriptor table of their own, and a successor must start without its disk.
+- **Test:** `test_mount_restarts_while_its_state_disk_is_frozen`, expected to fail.
