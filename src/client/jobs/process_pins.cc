@@ -87,8 +87,9 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
 Task<> ProcessPins::SavePins() {
   const std::string saved_key = pool_.feature_version() >= kFeatureVersion4 ? channel_key_ : "";
   std::vector<SavedPin> saved_pins;
-  for (const auto& [id, pin] : pins_)
+  for (const auto& [id, pin] : pins_) {
     saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release, saved_key});
+  }
   co_await file_.Save(saved_pins);
 }
 

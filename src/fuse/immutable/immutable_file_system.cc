@@ -35,8 +35,9 @@ Task<Status> ImmutableFileSystem::RunOnAnyTree(fuse_req_t request, fuse_ino_t no
   while (true) {
     const Result<InodeLocation> location = LocateInode(node);
     const Status status = co_await (this->*kHandler)(request, node, arguments...);
-    if (status.code != ErrorCode::kStale || !location.ok() || !RecordStaleTree(node, location->reader))
+    if (status.code != ErrorCode::kStale || !location.ok() || !RecordStaleTree(node, location->reader)) {
       co_return status;
+    }
   }
 }
 
