@@ -125,6 +125,7 @@ Status AdaptRecoveryCommands(AdminClient& admin, std::vector<std::string>& comma
 Status RunDemote(const GlobalOptions& options, const VolumeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a demotion"));
   const DemoteVolumeRequest request{volume.group, volume.id, admin->CreateRequestId()};
   ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
   ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*admin, volume));

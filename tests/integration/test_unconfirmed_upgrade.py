@@ -1,0 +1,39 @@
+"""Commands, mounts and new nodes around the confirmation of an upgrade."""
+
+import shutil
+
+from harness import wait_until
+from mount_support import requires_root
+from test_format_fixture import start_archived_cluster
+
+pytestmark = requires_root
+
+
+def test_features_are_refused_until_the_confirmation_which_every_mount_learns(create_cluster, fuse):
+    with start_archived_cluster(create_cluster, "format-2") as cluster:
+        root = cluster.mount("frames", "--no-failover").path
+        for command, feature in (("volume demote frames", "a demotion"),
+                                 ("access grant render --volume frames --mirror", "a mirror grant")):
+            result = cluster.run(*command.split(), check=False)
+            assert result.returncode != 0 and feature in result.stderr and "unavailable" not in result.stderr
+        cluster.run("cluster", "upgrade")
+
+        def is_user_audited():
+            (root / "directory").mkdir()
+            (root / "directory").rmdir()
+            return cluster.run_json("volume", "audit", "frames")["records"][-1]["user"] == "root"
+
+        wait_until(is_user_audited, "the mount uses the new feature version", 30)
+
+
+def test_restored_node_has_the_format_version_before_its_first_start(create_cluster):
+    cluster = create_cluster("--stores", 3, "--gateways", 2, "--sites", 0)
+    directory = cluster.get_node_directory("gateway-1")
+    cluster.stop_node("gateway-1")
+    identity = (directory / "data/identity").read_bytes()
+    shutil.rmtree(directory)
+    cluster.run("node", "restore", "gateway-1")
+    assert {path.name: path.read_bytes() for path in (directory / "data").iterdir()} == {
+        "identity": identity, "identity.copy": identity}
+    cluster.start_node("gateway-1")
+    cluster.wait_until_healthy()
