@@ -100,7 +100,14 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
     options.retained_memory = pool.options().retained_memory;
   }
   if (auto records = TakeInheritedRecords(options.retained_memory, RecordKind::kVolumeClient); !records.empty()) {
-    const auto state = records.front().Load<RetainedState>();
+    auto state = records.front().Load<RetainedState>();
+    if (options.refreshes_grant) {
+      const Result<VolumeInfo> current = co_await pool.Call(FindVolumeRequest{state.volume.name});
+      // A mount of all volumes may have one that has been deleted or revoked.
+      const bool is_gone = current.code() == ErrorCode::kNotFound || current.code() == ErrorCode::kPermissionDenied;
+      if (!is_gone) ROWAN_CO_RETURN_IF_ERROR(current);
+      if (!is_gone && current->id == state.volume.id) state.volume.is_root_squashed = current->is_root_squashed;
+    }
     options.is_writer &= !state.snapshot;
     auto client = std::make_unique<SessionVolumeClient>(pool, options, state.volume, state.snapshot);
     client->Resume(std::move(records.front()));

@@ -24,6 +24,8 @@ struct VolumeClientOptions {
   std::string host_name;
   bool is_writer = true;
   bool is_exclusive = false;
+  // For a takeover: a client that continues its predecessor's session asks whether root is squashed now.
+  bool refreshes_grant = false;
   // Buffers changes under write leases, and grants locks locally (write_back_cache.h). It makes streams of small writes
   // many times faster. It is off by default because a change that has returned is then saved only after Flush. Turn it
   // on for programs that expect no more of a local disk (journal/write-leases.md).

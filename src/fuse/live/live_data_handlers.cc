@@ -60,7 +60,10 @@ Task<Result<bool>> LiveFileSystem::RemovePrivileges(fuse_req_t request, InodeId 
 
 Task<Status> LiveFileSystem::RemoveSetgid(fuse_req_t request, InodeId inode) {
   const std::optional<Attributes> last_attributes = page_cache_.FindLastAttributes(inode);
-  if (last_attributes && (last_attributes->mode & S_ISGID) == 0) co_return Status{};
+  const auto open_file = FindOpenFile(inode.value());
+  if (last_attributes && (last_attributes->mode & S_ISGID) == 0 && !(open_file && open_file->has_shown_setgid())) {
+    co_return Status{};
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file,
                             co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true}));
   Caller caller = GetCaller(request);
@@ -195,6 +198,7 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
   if (status.code == ErrorCode::kConflict) {
     status = co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
   }
+  RecordRefusal(status);
   ROWAN_CO_RETURN_IF_ERROR(status);
   // The kernel would crop a mapped store to an append that has followed another host's.
   if (write.is_append && open_file->write_end_offset() > kernel_end_offset) {

@@ -77,6 +77,10 @@ Task<> LiveFileSystem::UpdateKernel(Attributes attributes, bool includes_content
   if (includes_content) co_await page_cache_.RefreshFile(attributes);
 }
 
+void LiveFileSystem::RecordRefusal(const Status& status) {
+  was_change_refused_ |= status.code == ErrorCode::kPermissionDenied || status.code == ErrorCode::kNotPermitted;
+}
+
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
@@ -84,8 +88,11 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   resolver_.ForgetThread(caller.thread_id());
   operation = AddCaller(std::move(operation), fuse_req_ctx(request)->uid, client_.feature_version());
+  // Like a write, an allocation has the permission of its handle, whatever the file's mode is.
+  const bool is_as_nobody = caller.is_squashed() && !std::holds_alternative<AllocateRange>(operation);
   Result<MutationResult> result =
-      co_await (caller.is_squashed() ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
+      co_await (is_as_nobody ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
+  RecordRefusal(result.status());
   if (!result.ok()) co_return result;
   resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
@@ -296,6 +303,9 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (!unchanged_file) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await CommitAttributes(request, change));
   }
+  if (change.clears_privilege_bits && (attributes.mode & S_ISGID) != 0) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));
+  }
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
   if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
   page_cache_.RecordExactSize(attributes);
@@ -370,8 +380,10 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
   const XattrMode mode = (flags & XATTR_CREATE) != 0    ? XattrMode::kCreate
                          : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
                                                         : XattrMode::kSet;
-  return MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode,
-                                          /*clears_setgid=*/(flags & kKeepsSetgidXattrFlag) == 0});
+  // The later write of a dirty page would remove the capabilities.
+  if (name == kCapabilityXattrName && MayHaveDirtyPages(node)) co_await InvalidatePages(node);
+  co_return co_await MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode,
+                                                      /*clears_setgid=*/(flags & kKeepsSetgidXattrFlag) == 0});
 }
 
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {

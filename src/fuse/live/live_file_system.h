@@ -37,6 +37,8 @@ class LiveFileSystem final : public FileSystem {
   ~LiveFileSystem() override;
 
   bool HasOpenFiles() const { return !open_files_.empty(); }
+  // Whether the servers have refused a change that the mount had permitted. The grant may then have been narrowed.
+  bool was_change_refused() const { return was_change_refused_; }
   void ReleaseDirectory(InodeId inode, uint64_t handle) {
     kernel_permissions_.RemoveHandle(inode, handle);
     watcher_.RemoveHandle(inode, handle);
@@ -67,6 +69,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
   // As InodeWatcher::KernelUpdater.
   Task<> UpdateKernel(Attributes attributes, bool includes_content);
+  void RecordRefusal(const Status& status);
   // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
   Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
@@ -162,6 +165,7 @@ class LiveFileSystem final : public FileSystem {
   SnapshotFileSystem& snapshots_;
   const bool allows_split_io_;
   bool has_refused_foreign_read_ = false;
+  bool was_change_refused_ = false;
   InodeWatcher watcher_;
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.

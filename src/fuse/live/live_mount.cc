@@ -112,6 +112,7 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
   page_limit_record.Store(page_limit);
   DeviceConnection connection(runtime, supervisor, {options, LiveFileSystem::kCapabilities, page_limit});
+  client_options.refreshes_grant = supervisor.is_taking_over();
   RoutingFileSystem file_system(connection, pool, options, std::move(client_options));
   VolumeTable& volumes = file_system.volumes();
   Status status = co_await volumes.Start();

@@ -243,6 +243,7 @@ Task<Status> OpenFile::Finish() {
 }
 
 void OpenFile::RecordResult(const MutationResult& result) {
+  has_shown_setgid_ |= result.attributes && (result.attributes->mode & S_ISGID) != 0;
   // A buffered write has no version, and its link count may be old.
   if (result.attributes && (result.version || !is_nameless_)) is_nameless_ = result.attributes->link_count == 0;
 }

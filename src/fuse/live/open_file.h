@@ -56,6 +56,8 @@ class OpenFile {
   Task<Status> Finish();
   // For the result of a change of this file.
   void RecordResult(const MutationResult& result);
+  // Whether a result has had the setgid bit, which another host may have set since the open.
+  bool has_shown_setgid() const { return has_shown_setgid_; }
   // Returns a temporary file's quota before `close` does. The kernel does not wait for the RELEASE that leads to
   // Finish.
   Task<> UnchargeIfNameless();
@@ -149,6 +151,7 @@ class OpenFile {
   State state_;
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool is_page_cached_ = false;
+  bool has_shown_setgid_ = false;
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
   UnclosedWriters unclosed_writers_{inspector_};

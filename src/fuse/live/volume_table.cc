@@ -226,6 +226,7 @@ void VolumeTable::DetachIdleVolumes() {
     busy_indexes.insert(NodeMap::GetVolumeIndex(node));
   }
   for (Volume* volume : ListAttachedVolumes()) {
+    volume->needs_new_session |= volume->attachment.file_system->was_change_refused();
     if (busy_indexes.contains(volume->state.index) || volume->flush_count > 0 ||
         snapshots_.pins().HasPins(volume->state.id)) {
       volume->idle_time = {};
