@@ -248,8 +248,9 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     co_await page_cache_.PrepareReply(attributes);
   }
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
-  if (write_pauses_.RecordCheck(attributes.inode, thread_id))
+  if (write_pauses_.RecordCheck(attributes.inode, thread_id)) {
     kernel_permissions_.RecordUndisturbedCheck(attributes.inode);
+  }
   // Programs take a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
   // A path shows the same blocks on every host.

@@ -41,8 +41,9 @@ Task<> WritePauses::PauseWrites(InodeId inode, pid_t thread_id) {
   pause.end_time = deadline + kMaxPauseDuration;
   pause.checker_ids.insert(thread_id);
   std::vector<ThreadProgress> writers;
-  for (auto [write, end] = running_writes_.equal_range(inode); write != end; ++write)
+  for (auto [write, end] = running_writes_.equal_range(inode); write != end; ++write) {
     writers.emplace_back(write->second);
+  }
   // A writer touches the attributes when it wakes up.
   const auto has_run = [this](ThreadProgress& writer) {
     return writer.HasAdvanced(kernel_.inspector().FindRunTime(writer.thread_id())).value_or(true);
@@ -55,8 +56,9 @@ Task<> WritePauses::PauseWrites(InodeId inode, pid_t thread_id) {
 
 bool WritePauses::RecordCheck(InodeId inode, pid_t thread_id) {
   const auto pause = pauses_.find(inode);
-  if (pause == pauses_.end() || !IsPaused(pause->second) || pause->second.checker_ids.erase(thread_id) == 0)
+  if (pause == pauses_.end() || !IsPaused(pause->second) || pause->second.checker_ids.erase(thread_id) == 0) {
     return false;
+  }
   pause->second.replies.AddCurrentReply({});
   return !running_writes_.contains(inode);
 }
