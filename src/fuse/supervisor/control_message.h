@@ -32,7 +32,7 @@ struct ControlMessage {
     // From a successor.
     kSuspend,  // Stop the server. Restart it if the channel is closed without kCommit.
     kVacate,   // Continue without the state directory.
-    kCommit,
+    kCommit,   // Also to its own server.
   };
 
   Status GetStatus() const { return {error_code, error_message}; }

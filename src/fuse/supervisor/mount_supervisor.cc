@@ -1,6 +1,8 @@
 #include "fuse/supervisor/mount_supervisor.h"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 
@@ -10,6 +12,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "fuse/supervisor/connection_watchdog.h"
 #include "fuse/supervisor/server_process.h"
 #include "fuse/supervisor/supervisor_link.h"
 
@@ -27,6 +30,10 @@ constexpr Duration kMinHealthyLifetime = 5s;
 constexpr int kMaxCrashCountWithReplay = 3;
 constexpr int kMaxCrashCount = 10;
 constexpr Duration kRestartDelay = 200ms;
+// Longer than a takeover whose predecessor has to be killed.
+constexpr Duration kCommandLockTimeout = 120s;
+constexpr Duration kCommandLockPollInterval = 10ms;
+constexpr int kMaxConnectionAttemptCount = 50;
 
 class MountSupervisor {
  public:
@@ -36,6 +43,7 @@ class MountSupervisor {
     std::signal(SIGCHLD, SIG_DFL);
     ROWAN_ASSIGN_OR_RETURN(resources_.request_file, SharedMemory::CreateFile("rowan-requests"));
     ROWAN_ASSIGN_OR_RETURN(resources_.record_file, SharedMemory::CreateFile("rowan-records"));
+    ROWAN_RETURN_IF_ERROR(AcquireCommandLock());
     ROWAN_RETURN_IF_ERROR(DisplacePredecessor());
     ROWAN_RETURN_IF_ERROR(CatchTerminationSignals());
     ROWAN_RETURN_IF_ERROR(StartServer());
@@ -44,12 +52,17 @@ class MountSupervisor {
       if (!peer_.is_open()) EndMount();
       return GetServerResult();
     }
+    // The server learns it first, so that it never returns the mount to a predecessor that has exited.
+    if (peer_.is_open()) SendMessage(server_.channel, {kCommit});
+    SendMessage(std::exchange(peer_, {}), {kCommit});
+    // Only now, because a predecessor that resumes needs its socket.
     if (Result<ControlListener> listener = ControlListener::Create(options_.state_directory); listener.ok()) {
       listener_ = *std::move(listener);
     } else {
       LogWarning("this mount cannot be taken over: {}", listener.status());
     }
-    SendMessage(std::exchange(peer_, {}), {kCommit});
+    watchdog_.Start(resources_.mount.device.get(), resources_.request_file.get());
+    command_lock_ = {};
     options_.on_ready(server_.id);
     has_served_ = true;
     const Status status = SuperviseServers();
@@ -59,11 +72,35 @@ class MountSupervisor {
   }
 
  private:
+  // One command at a time starts or takes over a mount. A command that found no listener amid another's takeover would
+  // start a second mount, whose session would replace that of the first.
+  Status AcquireCommandLock() {
+    const std::string path = options_.state_directory + "/command-lock";
+    command_lock_ = FileDescriptor(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+    // A failed disk must not prevent a takeover, so only a held lock stops the command.
+    const auto deadline = Clock::now() + kCommandLockTimeout;
+    while (flock(command_lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      if (Clock::now() > deadline) {
+        return MakeError(ErrorCode::kBusy, "another mount command is still starting with the state directory {:?}",
+                         options_.state_directory);
+      }
+      std::this_thread::sleep_for(kCommandLockPollInterval);
+    }
+    return {};
+  }
+
   // Afterwards `peer_` is open if `resources_` are those of a suspended predecessor.
   Status DisplacePredecessor() {
-    ControlChannel predecessor = ControlChannel::Connect(options_.state_directory);
+    ControlChannel predecessor;
     std::vector<FileDescriptor> files;
-    const std::optional<ControlMessage> offer = ReceiveMessage(predecessor, &files);
+    std::optional<ControlMessage> offer;
+    // A listener without an offer is ending, or has handed over to a command of release 0.3, which takes no lock.
+    for (int attempt = 0; attempt < kMaxConnectionAttemptCount; ++attempt) {
+      predecessor = ControlChannel::Connect(options_.state_directory);
+      offer = ReceiveMessage(predecessor, &files);
+      if (offer || !predecessor.is_open()) break;
+      std::this_thread::sleep_for(kCommandLockPollInterval);
+    }
     if (!offer || files.size() < 3) return {};
     const MountDescription& description = offer->mount;
     MountResources resources{
@@ -124,10 +161,12 @@ class MountSupervisor {
   Status StartChild(const std::function<Status(SupervisorLink&)>& function) {
     const auto run = [&](ControlChannel channel) {
       listener_ = {};
-      peer_ = {};
       signals_ = {};
-      SupervisorLink link(std::move(channel), std::move(resources_), crash_count_ > kMaxCrashCountWithReplay,
-                          has_served_);
+      command_lock_ = {};
+      ControlChannel peer = std::exchange(peer_, {});
+      if (has_served_) peer = {};  // A successor.
+      SupervisorLink link(std::move(channel), std::move(peer), std::move(resources_),
+                          crash_count_ > kMaxCrashCountWithReplay, has_served_);
       const Status status = function(link);
       link.ReportResult(status);
       return status;
@@ -199,6 +238,7 @@ class MountSupervisor {
     }
     SendMessage(successor, {kDone});
     if (!ReceiveMessage(successor)) return false;
+    watchdog_.Stop(resources_.mount.device.get());
     resources_ = {};
     listener_ = {};
     return true;
@@ -256,6 +296,8 @@ class MountSupervisor {
   const SupervisorOptions& options_;
   MountResources resources_;
   FileDescriptor signals_;
+  FileDescriptor command_lock_;
+  ConnectionWatchdog watchdog_;
   ControlListener listener_;
   // The predecessor until the first server is ready, and later a successor that has received the offer.
   ControlChannel peer_;

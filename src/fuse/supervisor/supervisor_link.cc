@@ -9,9 +9,10 @@ namespace rowan {
 
 using enum ControlMessage::Type;
 
-SupervisorLink::SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests,
-                               bool is_restart)
+SupervisorLink::SupervisorLink(ControlChannel channel, ControlChannel predecessor, MountResources resources,
+                               bool fails_inherited_requests, bool is_restart)
     : channel_(std::move(channel)),
+      predecessor_(std::move(predecessor)),
       resources_(std::move(resources)),
       memory_(resources_.record_file.get()),
       is_resuming_(resources_.mount.device.is_valid()),
@@ -38,10 +39,17 @@ void SupervisorLink::ReportResult(const Status& status) {
 }
 
 Task<> SupervisorLink::WaitForHandover(PosixRuntime& runtime) {
-  for (pollfd input{.fd = channel_.descriptor(), .events = POLLIN}; poll(&input, 1, 0) <= 0;) {
-    co_await runtime.Watch(channel_.descriptor())->WaitUntilReadable();
+  while (true) {
+    for (pollfd input{.fd = channel_.descriptor(), .events = POLLIN}; poll(&input, 1, 0) <= 0;) {
+      co_await runtime.Watch(channel_.descriptor())->WaitUntilReadable();
+    }
+    const std::optional<ControlMessage> message = ReceiveMessage(channel_);
+    if (!message) break;
+    if (message->type != kCommit) co_return;
+    // The supervisor may have died before it could send this itself.
+    SendMessage(std::exchange(predecessor_, {}), {kCommit});
   }
-  if (ReceiveMessage(channel_)) co_return;
+  if (predecessor_.is_open()) co_return;
   LogWarning("the supervisor has ended, so the mount will end with this process");
   co_await Future<Empty>().Get();
 }

@@ -17,7 +17,9 @@ struct MountResources {
 
 class SupervisorLink {
  public:
-  SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests, bool is_restart);
+  // `predecessor` is open during a takeover. That supervisor starts no server while this process has the channel.
+  SupervisorLink(ControlChannel channel, ControlChannel predecessor, MountResources resources,
+                 bool fails_inherited_requests, bool is_restart);
 
   void ReportMount(KernelMount mount);
   void ReportReady();
@@ -25,7 +27,8 @@ class SupervisorLink {
   void ReportUnmount();
   void ReportResult(const Status& status);
 
-  // Completes when the process must exit in favor of a successor. If the supervisor dies, it never does.
+  // Completes when the process must exit in favor of a successor. If the supervisor dies, it does so only
+  // amid a takeover, which the predecessor then undoes.
   Task<> WaitForHandover(PosixRuntime& runtime);
 
   const KernelMount& mount() const { return resources_.mount; }
@@ -40,6 +43,7 @@ class SupervisorLink {
 
  private:
   ControlChannel channel_;
+  ControlChannel predecessor_;
   MountResources resources_;
   RetainedMemory memory_;
   bool is_resuming_;

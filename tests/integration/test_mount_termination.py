@@ -1,0 +1,172 @@
+"""A mount ends, or goes on, whatever its processes and the kernel are waiting for."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from mount_support import requires_root, start_python, try_lock
+
+# After a line of input, it makes the mount write the dirty pages from within a notification.
+DIRTY_UNLOCKER = """
+import fcntl, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, 64 * 4096)
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+mapping = mmap.mmap(descriptor, 0)
+mapping[:] = b"x" * len(mapping)
+print(flush=True)
+input()
+fcntl.flock(descriptor, fcntl.LOCK_UN)
+"""
+LOCK_HOLDER = """
+import fcntl, sys
+file = open(sys.argv[1], "w+")
+file.write("sa")
+file.flush()
+fcntl.flock(file, fcntl.LOCK_EX)
+print(flush=True)
+input()
+file.write("ved")
+file.close()
+"""
+
+
+@pytest.fixture
+def cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 1)
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+def list_wait_channels(pid):
+    """Returns the kernel function in which each remaining thread of the process sleeps."""
+    command = ["ps", "-L", "-o", "stat=,wchan:40=", "-p", str(pid)]
+    lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
+    return [line for line in lines if not line.startswith("Z")]
+
+
+def find_watchdogs(supervisor_pid):
+    def list_request_files(pid):
+        with contextlib.suppress(OSError):
+            return {path.stat().st_ino for path in Path(f"/proc/{pid}/fd").iterdir()
+                    if "rowan-requests" in os.readlink(path)}
+        return set()
+
+    pids = subprocess.run(["pgrep", "-x", "rowan-watchdog"], capture_output=True, text=True).stdout.split()
+    return [int(pid) for pid in pids if list_request_files(pid) & list_request_files(supervisor_pid)]
+
+
+def is_locked(path):
+    with open(path) as file:
+        return not try_lock(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def start_holder(path):
+    holder = start_python(LOCK_HOLDER, path)
+    holder.stdout.readline()
+    return holder
+
+
+def assert_holder_is_intact(holder, other_path):
+    assert is_locked(other_path)
+    holder.communicate("\n", timeout=60)
+    assert (holder.returncode, other_path.read_text()) == (0, "saved")
+
+
+@requires_root
+@pytest.mark.parametrize(("signal_number", "includes_watchdog"), [
+    (signal.SIGTERM, True), (signal.SIGKILL, False),
+    pytest.param(signal.SIGKILL, True, marks=pytest.mark.xfail(
+        reason="connector-11: nothing ends the connection after SIGKILL of all processes", raises=AssertionError))])
+def test_mount_ends_while_notification_writes_dirty_pages(cluster, tmp_path, signal_number, includes_watchdog):
+    mount = cluster.mount("shots")
+    server_pid, supervisor_pid = mount.get_pid(), mount.find_supervisor_pid()
+    # Only a forced unmount could end the processes after a failure.
+    subprocess.run(["mount", "--bind", mount.path, tmp_path], check=True)
+    try:
+        unlocker = start_python(DIRTY_UNLOCKER, mount.path / "index")
+        unlocker.stdout.readline()
+        cluster.pause_node("gateway-0")
+        unlocker.stdin.write("\n")
+        wait_until(lambda: any(line.startswith("D") and ("fuse" in line or "folio" in line)
+                               for line in list_wait_channels(server_pid)), "a notification waits for a page")
+        for pid in [*(find_watchdogs(supervisor_pid) if includes_watchdog else []), supervisor_pid, server_pid]:
+            os.kill(pid, signal_number)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            unlocker.wait(timeout=15)
+        assert unlocker.poll() is not None
+        cluster.resume_node("gateway-0")
+        wait_until(lambda: not list_wait_channels(server_pid) and not list_wait_channels(supervisor_pid),
+                   "all threads of the mount have exited")
+    finally:
+        subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", tmp_path], check=False)
+
+
+@requires_root
+def test_changing_owner_of_root_leaves_other_mounts_serving(cluster):
+    first, second = cluster.mount("shots").path, cluster.mount("shots").path
+    second.stat()
+    os.chown(first, 1000, 1000)
+    listing = subprocess.Popen(["stat", "--format=%u", second], stdout=subprocess.PIPE, text=True)
+    assert listing.communicate(timeout=30)[0] == "1000\n"
+
+
+def test_overlapping_mount_commands_take_over_in_turn(cluster):
+    mount, other_mount = cluster.mount("shots"), cluster.mount("shots")
+    holder = start_holder(mount.path / "lock")
+    commands = [cluster.spawn(*mount.arguments, "--state-directory", mount.state_directory) for _ in range(6)]
+    assert [command.wait(timeout=60) for command in commands] == [0] * len(commands)
+    assert_holder_is_intact(holder, other_mount.path / "lock")
+
+
+def resume_meta_servers(cluster):
+    for name in cluster.list_nodes("meta"):
+        cluster.resume_node(name)
+
+
+def start_stalled_takeover(cluster, mount):
+    """Returns the command and its server, which has the mount's state and cannot become ready."""
+    supervisor_pid, server_pid = mount.find_supervisor_pid(), mount.get_pid()
+    os.kill(server_pid, signal.SIGSTOP)
+    command = cluster.spawn(*mount.arguments, "--state-directory", mount.state_directory, "--foreground")
+    children = Path(f"/proc/{command.pid}/task/{command.pid}/children")
+    # Only while it stops its server does the supervisor wait with a timeout, which is the third argument of `poll`.
+    wait_until(lambda: Path(f"/proc/{supervisor_pid}/syscall").read_text().split()[3:4] == [hex(30_000)],
+               "the supervisor has been told to suspend the mount")
+    for name in cluster.list_nodes("meta"):
+        cluster.pause_node(name)
+    os.kill(server_pid, signal.SIGKILL)
+    return command, int(wait_until(children.read_text, "the new server has started"))
+
+
+@requires_root
+def test_takeover_with_open_file_survives_slow_cluster(cluster):
+    mount, other_mount = cluster.mount("shots"), cluster.mount("shots")
+    holder = start_holder(mount.path / "lock")
+    command, _ = start_stalled_takeover(cluster, mount)
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(timeout=2)
+    resume_meta_servers(cluster)
+    assert_holder_is_intact(holder, other_mount.path / "lock")
+    assert command.poll() is None
+
+
+@requires_root
+def test_killed_takeover_returns_mount_to_old_supervisor(cluster):
+    mount, other_mount = cluster.mount("shots"), cluster.mount("shots")
+    holder = start_holder(mount.path / "lock")
+    supervisor_pid = mount.find_supervisor_pid()
+    command, new_server_pid = start_stalled_takeover(cluster, mount)
+    command.kill()
+    command.wait()
+    resume_meta_servers(cluster)
+    wait_until(lambda: not list_wait_channels(new_server_pid), "the new server has exited", timeout=30)
+    assert_holder_is_intact(holder, other_mount.path / "lock")
+    assert mount.find_supervisor_pid() == supervisor_pid
+    mount.start()
