@@ -101,7 +101,7 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
   const ByteRange& range = operation.range;
   ROWAN_RETURN_IF_ERROR(operation.extends_size ? ValidateTargetRange(context.volume, file->value, range)
                                                : ValidateRange(range));
-  if (!operation.punches_hole) ROWAN_RETURN_IF_ERROR(CheckAllocation(context.volume, file->value, range.length));
+  if (!operation.punches_hole) ROWAN_RETURN_IF_ERROR(CheckAllocation(context, file->value, range));
   Attributes& attributes = file->value.attributes;
   const uint64_t size = std::max(attributes.size, operation.extends_size ? range.offset + range.length : 0);
   if (!operation.punches_hole && size == attributes.size) return MakeResult(*file);

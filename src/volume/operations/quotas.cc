@@ -17,6 +17,8 @@ constexpr uint64_t kMaxAllowanceBytes = 64 * kMiB;
 constexpr uint64_t kRoomDivisor = 4;
 // Longer than a client's interval between retries.
 constexpr Duration kShortageDuration = 3s;
+constexpr uint64_t kAllocationPartBytes = 16 * kMiB;
+constexpr size_t kMaxAllocationPartCount = 64;
 constexpr size_t kMaxRetainedAllowanceCount = 4096;  // Of one session.
 constexpr size_t kMaxListedAllowanceCount = 512;
 
@@ -202,10 +204,33 @@ void ReleaseRetainedAllowances(LiveVolume& volume, SessionId holder) {
   }
 }
 
-Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length) {
-  if (length <= file.attributes.allocated_bytes) return {};
+Status CheckAllocation(const OperationContext& context, const Inode& file, const ByteRange& range) {
+  LiveVolume& volume = context.volume;
   const uint32_t user_id = file.attributes.user_id;
-  return CheckUserRoom(user_id, LoadUserBudget(volume, user_id), length - file.attributes.allocated_bytes);
+  const Budget user = LoadUserBudget(volume, user_id);
+  const uint64_t file_bytes = file.attributes.allocated_bytes;
+  if (context.feature_version < kFeatureVersion4) {
+    return range.length <= file_bytes ? Status() : CheckUserRoom(user_id, user, range.length - file_bytes);
+  }
+  const Budget total = GetVolumeBudget(volume);
+  if (user.HasRoom(range.length) && total.HasRoom(range.length)) return {};
+  uint64_t added_bytes = range.length;
+  // The parts bound the work of one entry. Beyond them, all of the file's data counts as being in the range.
+  const uint64_t end_offset = std::min(range.offset + range.length, file.attributes.size);
+  uint64_t offset = range.offset;
+  for (size_t part_count = 0; offset < end_offset && part_count < kMaxAllocationPartCount; ++part_count) {
+    const ByteRange part{offset, std::min(end_offset - offset, kAllocationPartBytes)};
+    for (const Extent& extent : volume.GetReader().ListExtents(file, part)) {
+      added_bytes -= std::min<uint64_t>(added_bytes, extent.source.length);
+    }
+    offset += part.length;
+  }
+  if (offset < end_offset) added_bytes -= std::min({added_bytes, end_offset - offset, file_bytes});
+  if (added_bytes == 0) return {};
+  ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, added_bytes));
+  if (total.HasRoom(added_bytes)) return {};
+  return MakeError(ErrorCode::kQuotaExceeded, "the volume uses {} bytes, and {} more would exceed its quota of {}",
+                   total.used_bytes, added_bytes, total.quota_bytes);
 }
 
 Status CheckChargeTransfer(const OperationContext& context, const Operation& operation) {

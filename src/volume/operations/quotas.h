@@ -19,9 +19,9 @@ Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange&
 // kRecallNeeded if allowances may be in the way of the next change of the broken lease on `file`, which has
 // `payload_bytes`, or of its queued successors. Those cannot be retried, so their room must be freed beforehand.
 Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes);
-// For fallocate, which reserves nothing: kQuotaExceeded if the owner has no room for `file` to have `length` bytes of
-// data. The host checks the volume's quota.
-Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length);
+// For fallocate, which reserves nothing: kQuotaExceeded if the owner or the volume has no room to fill the holes of
+// `file` in `range`.
+Status CheckAllocation(const OperationContext& context, const Inode& file, const ByteRange& range);
 // Checks the operations that charge data which exists: a change of the owner, and the first link of an anonymous file.
 Status CheckChargeTransfer(const OperationContext& context, const Operation& operation);
 // Stops counting the present data of `file` if it has no link. Its reclamation has to wait for every session (I14).
