@@ -351,6 +351,8 @@ void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult
     return StartReturn(inode, epoch);
   }
   file->lease = std::make_shared<Lease>(*this, *result.attributes, epoch);
+  file->lease->record = RetainedRecord(keeper_.retained_memory(), RecordKind::kWriteLease);
+  file->lease->record.Store(ReturnWriteLease{inode, epoch});
   file->lease->is_link_count_known = are_links_known;
   file->lease->buffer.allowance().UpdateLimit(result.allowance);
   file->unreturned_epoch = epoch;
@@ -372,8 +374,10 @@ void WriteBackCache::StartReturn(InodeId inode, Version epoch) {
 Task<> WriteBackCache::RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Version epoch) {
   const FileReference file(*this, inode);
   if (recoveries_.size() > 0) co_await recoveries_.Join();
+  RetainedRecord record;  // Outlasts the lease until the shard has its return.
   if (lease) {
     co_await lease->buffer.Flush();
+    record = std::move(lease->record);
     if (file->lease == std::exchange(lease, nullptr)) DropLease(*file);
   }
   for (;; co_await pool_.runtime().Sleep(kRetryInterval)) {

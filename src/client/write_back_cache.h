@@ -42,6 +42,7 @@ class WriteBackCache final : public ReadOverlay {
 
     WriteBuffer buffer;
     SessionId session;
+    RetainedRecord record;  // Its ReturnWriteLease, for a successor of this process.
     bool is_ending = false;
     // Under the lease, only this client's own mutations can outdate these two.
     bool is_link_count_known = false;
@@ -99,6 +100,7 @@ class WriteBackCache final : public ReadOverlay {
 
   // Failures: write_back_failures.cc.
   void InheritUnsavedChanges();
+  Task<> ReturnInheritedLease(RetainedRecord record);
   Task<> RecoverChanges(RetainedRecord record);
   Task<bool> HasCommitted(UnsavedChanges changes);
   void RecordLoss(File& file, UnsavedChanges changes, const Status& error);

@@ -14,6 +14,15 @@ void WriteBackCache::InheritUnsavedChanges() {
   if (!inherited.empty()) keeper_.mutation_journal().FinishRequest(/*request_id=*/0);
   // Each return waits for `recoveries_`, and keeps its file in `files_` meanwhile.
   for (const UnsavedChanges& changes : inherited) StartReturn(changes.inode, changes.epoch);
+  for (RetainedRecord& record : TakeInheritedRecords(keeper_.retained_memory(), RecordKind::kWriteLease)) {
+    returns_.Spawn(ReturnInheritedLease(std::move(record)));
+  }
+}
+
+// Otherwise the shard would break it as that of a silent host, and keep other hosts from renaming the file.
+Task<> WriteBackCache::ReturnInheritedLease(RetainedRecord record) {
+  const auto lease = record.Load<ReturnWriteLease>();
+  co_await RunReturn(lease.inode, /*lease=*/nullptr, lease.epoch);
 }
 
 Task<> WriteBackCache::RecoverChanges(RetainedRecord record) {

@@ -149,9 +149,7 @@ TEST_P(LiveMountTest, SplitWriteIsCompleteAndForAnInspectableCallerAtomic) {
   EXPECT_EQ(torn_count == 0, thread_->is_inspectable) << torn_count << " reads were torn";
 }
 
-// The two lookups of a rename cannot be paired without a thread id.
-class ThreadIdTest : public LiveMountTest {};
-TEST_P(ThreadIdTest, OnlyOneOfTwoEqualRenamesSucceeds) {
+TEST_P(LiveMountTest, OnlyOneOfTwoEqualRenamesSucceeds) {
   for (size_t round = 0; round < kRoundCount; ++round) {
     CreateFile("queued");
     const Future<Status> other_rename = Start(RenameOnOtherHost("queued", "claimed"));
@@ -198,7 +196,6 @@ auto CombineWithWriteBack(Visibilities... visibilities) {
 
 using enum Visibility;
 INSTANTIATE_TEST_SUITE_P(Callers, LiveMountTest, CombineWithWriteBack(kInspectable, kNotInspectable, kOtherNamespace));
-INSTANTIATE_TEST_SUITE_P(Callers, ThreadIdTest, CombineWithWriteBack(kInspectable, kNotInspectable));
 INSTANTIATE_TEST_SUITE_P(Callers, InspectableCallerTest, CombineWithWriteBack(kInspectable));
 
 }  // namespace

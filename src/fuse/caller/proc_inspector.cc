@@ -7,6 +7,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "fuse/device/interrupt_policy.h"
+
 namespace rowan {
 namespace {
 
@@ -102,7 +104,13 @@ bool ProcInspector::IsWaitingForPage(pid_t thread_id) {
 }
 
 uint64_t ProcInspector::FindSignals(pid_t thread_id) {
-  return ReadProcessStatus(thread_id).value_or(ProcessStatus{}).deliverable_signals;
+  const std::string text = ReadProcessFile(thread_id, "status");
+  const std::optional<ProcessStatus> status = ParseProcessStatus(text);
+  const std::vector<uint64_t> handled = ParseStatusField(text, "SigCgt", 16);
+  const std::vector<uint64_t> ignored = ParseStatusField(text, "SigIgn", 16);
+  // An unknown signal counts as a handled one that does not ask the process to end.
+  if (!status || handled.empty() || ignored.empty()) return uint64_t{1} << (SIGUSR1 - 1);
+  return SelectEffectiveSignals(status->deliverable_signals, handled.front(), ignored.front());
 }
 
 // Signal 0 only tests whether the thread is the first of its process, which spares most callers a read of /proc.

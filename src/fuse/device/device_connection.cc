@@ -57,6 +57,7 @@ Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::functi
   co_await runtime_.Yield();  // Installs the signal handlers.
   ROWAN_CO_RETURN_IF_ERROR(Mount());
   ROWAN_CO_RETURN_IF_ERROR(Attach(file_system, fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0)));
+  is_attached_.Set({});
   on_ready_ = [&] {
     RaiseReadAhead(supervisor_.mount().device_number);
     on_ready();
@@ -115,12 +116,17 @@ void DeviceConnection::Unmount() {
 }
 
 Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
+  co_await is_attached_.Get();
   if (!may_have_pages) co_return NotifySize(library().get(), node, size);
   co_await SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); });
 }
 
 void DeviceConnection::InvalidateAttributes(uint64_t node) {
   if (threads_) fuse_lowlevel_notify_inval_inode(library().get(), node, /*off=*/-1, 0);
+}
+
+bool DeviceConnection::IsNodeCached(uint64_t node) {
+  return fuse_lowlevel_notify_inval_inode(library().get(), node, /*off=*/-1, 0) != -ENOENT;
 }
 
 Task<> DeviceConnection::InvalidateEntry(uint64_t directory, std::string name) {
@@ -137,7 +143,8 @@ Task<> DeviceConnection::InvalidateContent(uint64_t node, ByteRange range) {
 }
 
 Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> notify) {
-  return runtime_.RunBlocking(
+  co_await is_attached_.Get();
+  co_await runtime_.RunBlocking(
       [library = library(), device = fuse_session_fd(library().get()), notify = std::move(notify)] {
         RunWithPrivateDescriptors(device, [&] { notify(library.get()); });
       });

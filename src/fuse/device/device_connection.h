@@ -37,12 +37,15 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   bool IsRefreshThread(pid_t thread_id) const override;
 
  private:
+  bool IsNodeCached(uint64_t node) override;
   Status Mount();
   void Unmount();
   Task<> EndAtTerminationSignal();
   Task<> EndAtHandover();
   Task<> SendNotification(std::function<void(fuse_session*)> notify);
-  InodeProbe MakeProbe(uint64_t node) const { return {options().mount_point, supervisor_.mount().device_number, node}; }
+  InodeProbe MakeProbe(uint64_t node) const {
+    return {options().mount_point, supervisor_.mount().device_number, node, removed_directories().GetGeneration(node)};
+  }
 
   // Requests and replies: device_requests.cc.
   void StartReceiving();
@@ -62,6 +65,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   RetainedRecord init_record_{&retained_memory(), RecordKind::kFuseConnection};
   uint64_t& request_count_ = runtime_.metrics().GetValue("fuse_requests_total");
   std::function<void()> on_ready_;
+  Future<Empty> is_attached_;  // The inherited open files may cause a notification earlier.
   Future<Status> ended_;
   bool is_handing_over_ = false;
   std::unique_ptr<RequestSlots> slots_;

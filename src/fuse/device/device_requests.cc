@@ -20,7 +20,10 @@ void DeviceConnection::StartReceiving() {
 
 void DeviceConnection::RepeatRequest(RequestSlot& request) {
   if (!IsStillPending(request)) return slots_->Free(request);
-  if (!supervisor_.fails_inherited_requests()) return HandleRequest(request);
+  // The kernel never repeats a close, and only that ends the locks of a handle or of a process.
+  const uint32_t opcode = request.header.opcode;
+  const bool is_close = opcode == FUSE_FLUSH || opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
+  if (!supervisor_.fails_inherited_requests() || is_close) return HandleRequest(request);
   if (ExpectsReply(request.header.opcode)) WriteError(request.header.unique, EIO);
   slots_->Free(request);
 }

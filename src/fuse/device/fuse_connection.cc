@@ -118,6 +118,10 @@ void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
   if (entry.empty()) return;  // libfuse's own answer to an INTERRUPT.
   const Request& request = entry.mapped();
   if (const auto patch = std::exchange(patch_next_reply_, nullptr)) patch(parts.back());
+  if (!options_.is_read_only) {
+    removed_directories_.PrepareReply(request.message, static_cast<const fuse_out_header*>(parts[0].iov_base)->error,
+                                      {static_cast<char*>(parts.back().iov_base), parts.back().iov_len});
+  }
   MutationJournal* const journal = file_system_->FindMutationJournal(request.header.nodeid);
   const bool has_mutations = journal != nullptr && journal->HasEntries(id);
   const bool is_immediate = has_mutations || request.watched_reply || reply_deadline_;
@@ -145,6 +149,7 @@ void FuseConnection::Dispatch(std::span<char> message, bool is_interrupted) {
   const fuse_in_header header = *reinterpret_cast<const fuse_in_header*>(message.data());
   if (ExpectsReply(header.opcode)) requests_.try_emplace(header.unique, header, message);
   const std::string_view bytes(message.data(), message.size());
+  removed_directories_.RecordRequest(message);
   std::string translation;
   if (header.opcode == FUSE_INIT) kernel_features_ = KernelFeatures(bytes);
   if (header.opcode == FUSE_SETXATTR) message = translation = TranslateSetXattr(bytes);
@@ -188,11 +193,21 @@ Task<bool> FuseConnection::MayBePageFault() {
   co_return call != CallKind::kSplice && (is_live || call == CallKind::kWrite);
 }
 
+Task<Status> FuseConnection::RunInterruptibly(Task<Status> wait) {
+  requests_.at(current_task_context).is_interruptible = true;
+  const Status status = co_await wait;
+  Request& request = requests_.at(current_task_context);
+  request.is_interruptible = false;
+  request.start_time = runtime().Now();
+  co_return status;
+}
+
 Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
   const fuse_in_header& header = requests_.at(current_task_context).header;
   const bool may_precede_unmount =
       header.nodeid == FUSE_ROOT_ID && (header.opcode == FUSE_GETATTR || header.opcode == FUSE_STATFS);
   const TimePoint start_time = runtime().Now();
+  requests_.at(current_task_context).start_time = start_time;
   std::optional<Status> status;
   WaitQueue changed;
   TaskGroup group;
@@ -210,7 +225,9 @@ Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Sta
   while (!status) {
     if (co_await WaitUntil(runtime(), changed, runtime().Now() + kSignalPollInterval) || status) continue;
     const uint64_t signals = inspector().FindSignals(fuse_req_ctx(request)->pid);
-    const int error = SelectInterruptError(kind, signals, runtime().Now() - start_time);
+    const Request& state = requests_.at(current_task_context);
+    const int error =
+        state.is_interruptible ? EINTR : SelectInterruptError(kind, signals, runtime().Now() - state.start_time);
     if (error == 0 || (!HasFatalSignal(signals) && co_await MayBePageFault()) || status) continue;
     fuse_reply_err(request, error);
     co_return;

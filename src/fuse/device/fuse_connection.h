@@ -14,6 +14,7 @@
 #include "fuse/device/interrupt_policy.h"
 #include "fuse/device/kernel.h"
 #include "fuse/device/pinned_pages.h"
+#include "fuse/device/removed_directories.h"
 #include "fuse/device/reply_deadline.h"
 #include "fuse/supervisor/mount_point.h"
 #include "runtime/synchronization.h"
@@ -57,6 +58,8 @@ class FuseConnection : public Kernel {
   }
   // In place of a reply: passes the handler's request to its libfuse callback once more.
   void DispatchAgain(fuse_req_t request);
+  // Runs a part of the current handler that has no effect, and that any signal ends with EINTR.
+  Task<Status> RunInterruptibly(Task<Status> wait);
   bool IsUnanswered(uint64_t request_id) const { return requests_.contains(request_id); }
   // The node of each request in progress, in no particular order.
   std::vector<uint64_t> ListNodesOfRequests() const;
@@ -88,6 +91,8 @@ class FuseConnection : public Kernel {
     std::span<char> message;
     std::shared_ptr<WatchedReply> watched_reply;
     fuse_req_t library_request = nullptr;  // Set once it has a handler.
+    TimePoint start_time;                  // Of its handler, or the end of its last RunInterruptibly.
+    bool is_interruptible = false;
   };
 
   FuseConnection(RetainedMemory& memory, FuseOptions options) : memory_(memory), options_(std::move(options)) {}
@@ -99,7 +104,10 @@ class FuseConnection : public Kernel {
   // If `data` is not empty, it owns all `parts` but the first. With `is_immediate`, the kernel has the reply
   // afterwards.
   virtual void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) = 0;
+  // False only if the kernel is certain to have no inode of `node`.
+  virtual bool IsNodeCached(uint64_t /*node*/) { return true; }
 
+  const RemovedDirectories& removed_directories() const { return removed_directories_; }
   const absl::flat_hash_map<uint64_t, Request>& requests() const { return requests_; }
   const std::shared_ptr<fuse_session>& library() const { return library_; }
   TaskGroup& handlers() { return handlers_; }
@@ -118,6 +126,7 @@ class FuseConnection : public Kernel {
   FuseOptions options_;
   DirectoryOffsets directory_offsets_{&memory_};
   PinnedPages pinned_pages_{*this};
+  RemovedDirectories removed_directories_{memory_, [this](uint64_t node) { return IsNodeCached(node); }};
   MountedFileSystem* file_system_ = nullptr;
   KernelFeatures kernel_features_;
   std::shared_ptr<fuse_session> library_;

@@ -32,6 +32,7 @@ struct InodeProbe {
   std::string mount_point;
   dev_t device_number = 0;
   uint64_t node = 0;
+  uint32_t generation = 0;
 };
 
 }  // namespace rowan

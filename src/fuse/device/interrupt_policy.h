@@ -16,7 +16,10 @@ enum class RequestKind : uint8_t {
 // Longer than a failover, so that a single failure never reaches an application as EINTR (I8).
 inline constexpr Duration kStalledRequestAge = 3s;
 
-// The errno with which an interrupted request ends now, or 0 if it continues. `signals` is as in ProcessStatus.
+// The signals that make a call return, of those that are `pending`: the `handled` ones, and SIGKILL in place of any
+// that will end the process. A stop is not one of them. Bit N - 1 is signal N.
+uint64_t SelectEffectiveSignals(uint64_t pending, uint64_t handled, uint64_t ignored);
+// The errno with which an interrupted request ends now, or 0 if it continues. `signals` are the effective ones.
 int SelectInterruptError(RequestKind kind, uint64_t signals, Duration request_age);
 
 }  // namespace rowan

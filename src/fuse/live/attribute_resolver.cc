@@ -18,6 +18,8 @@ constexpr Duration kRepetitionTimeout = 100ms;
 // If the kernel has an old entry for the name, it ignores the first error and looks the name up again. After that it
 // repeats the call, whose first permission check ends the thread's record.
 constexpr int kMaxRefusalCount = 2;
+// From the reply to a rename's first lookup to the arrival of its second.
+constexpr Duration kMaxRenameLookupInterval = 2s;
 
 bool HasSameInode(const Result<Attributes>& left, const Result<Attributes>& right) {
   return left.ok() && right.ok() && left->inode == right->inode;
@@ -35,7 +37,9 @@ AttributeResolver::AttributeResolver(Runtime& runtime, ViewReader& reader, Calle
       uses_kernel_cache_(uses_kernel_cache),
       threads_(kMaxThreadCount),
       max_inodes_(kMaxNameCount),
-      check_counts_(kMaxDirectoryCount) {}
+      check_counts_(kMaxDirectoryCount),
+      hidden_lookups_(kMaxNameCount),
+      hidden_refusals_(kMaxNameCount) {}
 
 AttributeResolver::Thread& AttributeResolver::GetThread(pid_t thread_id) {
   Thread* const thread = threads_.Find(thread_id);
@@ -45,6 +49,8 @@ AttributeResolver::Thread& AttributeResolver::GetThread(pid_t thread_id) {
 Task<Result<Attributes>> AttributeResolver::AnswerLookup(Caller& caller, LookupQuery lookup) {
   const pid_t thread_id = caller.thread_id();
   Name name(lookup.directory, lookup.name);
+  const TimePoint start_time = runtime_.Now();
+  const bool may_be_cached = thread_id == 0 && max_inodes_.Find(name) != nullptr;
   std::optional<Result<Attributes>> repeated_answer;
   if (Thread* const thread = threads_.Find(thread_id)) {
     const TimePoint deadline = std::exchange(thread->repetition_deadline, TimePoint::min());
@@ -60,7 +66,12 @@ Task<Result<Attributes>> AttributeResolver::AnswerLookup(Caller& caller, LookupQ
       ((found->mode & (S_ISUID | S_ISGID)) != 0 || reader_.FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
     found = co_await reader_.RunQuery(GetAttributesQuery{found->inode});
   }
-  if (thread_id == 0) co_return found;
+  if (thread_id == 0) {
+    if (found.ok() && co_await MayBeHiddenRenameRace(name, found->inode, start_time, may_be_cached)) {
+      co_return MakeError(ErrorCode::kStale);
+    }
+    co_return found;
+  }
   Thread& thread = GetThread(thread_id);
   if (thread.last_lookup.name != name) {
     thread.previous_lookup = thread.is_last_refused ? Lookup{} : std::move(thread.last_lookup);
@@ -102,6 +113,29 @@ Task<bool> AttributeResolver::IsRenameRace(pid_t thread_id) {
   co_return thread.is_last_refused;
 }
 
+// Any lookup of an inode that such a caller has just found under another name may be a rename's. It is refused so that
+// the kernel repeats the call exactly once, which no call minds.
+Task<bool> AttributeResolver::MayBeHiddenRenameRace(Name name, InodeId inode, TimePoint start_time,
+                                                    bool may_be_cached) {
+  const auto is_recent = [start_time](const HiddenLookup* lookup) {
+    return lookup != nullptr && start_time < lookup->time + kMaxRenameLookupInterval;
+  };
+  if (const HiddenLookup* const refusal = hidden_refusals_.Find(name.first);
+      is_recent(refusal) && refusal->name == name) {
+    hidden_refusals_.Erase(name.first);
+    co_return true;
+  }
+  bool is_refused = false;
+  if (const HiddenLookup* const previous = hidden_lookups_.Find(inode); is_recent(previous) && previous->name != name) {
+    const Result<Attributes> source = co_await reader_.RunQuery(std::apply(MakePathLookup, previous->name));
+    is_refused = !source.ok() || source->inode != inode;
+  }
+  hidden_lookups_.Insert(inode, {name, runtime_.Now()});
+  // With the kernel's cache, no permission check need precede the repeated call, which must not be refused.
+  if (is_refused && may_be_cached && !uses_kernel_cache_) hidden_refusals_.Insert(name.first, {name, runtime_.Now()});
+  co_return is_refused;
+}
+
 Task<bool> AttributeResolver::IsDirectoryCheck(pid_t thread_id, InodeId inode) {
   if (thread_id == 0 || check_counts_.Find(inode) == nullptr ||
       reader_.FindLeasedAttributes(GetAttributesQuery{inode})) {
@@ -121,6 +155,7 @@ Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id,
                                                                 bool is_directory_check) {
   const bool is_found_file = HasLookedUpFile(thread_id, inode);
   ForgetThread(thread_id);
+  if (thread_id == 0) hidden_refusals_.Erase(inode);
   size_t* const check_count = is_directory_check ? check_counts_.Find(inode) : nullptr;
   if (check_count != nullptr && ++*check_count % kChecksPerLeaseRequest == 0 &&
       lease_requests_.size() < kMaxLeaseRequestCount) {
@@ -169,6 +204,7 @@ void AttributeResolver::RecordInode(const Name& name, InodeId inode) {
 
 void AttributeResolver::RecordMutation(const Operation& operation, const MutationResult& result) {
   const auto* rename = std::get_if<RenameEntry>(&operation);
+  if (rename != nullptr && result.attributes) hidden_lookups_.Erase(result.attributes->inode);
   // The result of an exchange names only one of its inodes.
   const bool is_inode_known = result.attributes && (rename == nullptr || rename->mode != RenameMode::kExchange);
   for (const OperationTarget& target : GetProperties(operation).targets) {

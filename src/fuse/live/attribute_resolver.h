@@ -54,6 +54,12 @@ class AttributeResolver {
     bool is_last_refused = false;
   };
 
+  // The last lookup of an inode by a caller without a thread id.
+  struct HiddenLookup {
+    Name name;
+    TimePoint time;
+  };
+
   // The reference is valid until the next suspension.
   Thread& GetThread(pid_t thread_id);
   // Sets `will_repeat` if the kernel is certain to send `lookup` again in this call.
@@ -62,6 +68,8 @@ class AttributeResolver {
   // attributes and the watch.
   Task<Result<Attributes>> FetchFileAttributes(pid_t thread_id, InodeId inode);
   Task<bool> IsRenameRace(pid_t thread_id);
+  // As IsRenameRace, for a caller without a thread id. The lookup of `name` has arrived at `start_time`.
+  Task<bool> MayBeHiddenRenameRace(Name name, InodeId inode, TimePoint start_time, bool may_be_cached);
   void RecordInode(const Name& name, InodeId inode);
 
   Runtime& runtime_;
@@ -75,6 +83,10 @@ class AttributeResolver {
   LruCache<Name, InodeId> max_inodes_;
   // By directory. A GETATTR does not name the type of its inode, so only these are inspected.
   LruCache<InodeId, size_t> check_counts_;
+  LruCache<InodeId, HiddenLookup> hidden_lookups_;
+  // By directory, the name whose refused revalidation the kernel follows with a lookup, and no permission check
+  // between.
+  LruCache<InodeId, HiddenLookup> hidden_refusals_;
   TaskGroup lease_requests_;
 };
 

@@ -262,7 +262,7 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
 
 void LiveFileSystem::ForgetFileIfClosed(const OpenFile& file) {
   const InodeId inode = file.inode();
-  if (file.has_pending_close()) {
+  if (file.has_pending_close() || file.has_pending_unlocks()) {
     refused_closes_.insert(inode);
     if (close_retries_.size() > 0) return;
     const uint64_t request_id = std::exchange(current_task_context, 0);
@@ -280,7 +280,7 @@ Task<> LiveFileSystem::RepeatRefusedCloses() {
     const auto next = refused_closes_.upper_bound(inode);
     inode = next != refused_closes_.end() ? *next : *refused_closes_.begin();
     const auto file = FindOpenFile(inode.value());
-    if (file && !(co_await file->Finish()).ok()) {
+    if (file && (!(co_await file->Finish()).ok() || file->has_pending_unlocks())) {
       co_await runtime().Sleep(kCloseRetryInterval);
       continue;
     }
@@ -336,8 +336,8 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
       co_return ReplySuccess(request);
     }
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
-    ROWAN_CO_RETURN_IF_ERROR(
-        co_await open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; }));
+    ROWAN_CO_RETURN_IF_ERROR(co_await connection().RunInterruptibly(
+        open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; })));
   }
 }
 

@@ -7,21 +7,63 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxDirectoryCount = 65536;
+constexpr size_t kMaxThreadCount = 1024;
+constexpr size_t kMaxDepth = 2048;
+// For two lookups of one call.
+constexpr Duration kRepetitionTimeout = 2s;
 
 }  // namespace
 
 MovedDirectories::MovedDirectories(Runtime& runtime, CallerInspector& inspector)
-    : inspector_(inspector), parents_(kMaxDirectoryCount), rename_epoch_(runtime.Now().time_since_epoch().count()) {}
+    : runtime_(runtime),
+      inspector_(inspector),
+      lookups_(kMaxThreadCount),
+      parents_(kMaxDirectoryCount),
+      rename_epoch_(runtime.Now().time_since_epoch().count()) {}
+
+bool MovedDirectories::IsKnownAncestor(InodeId directory, InodeId descendant) {
+  const InodeId* ancestor = parents_.Find(descendant);
+  for (size_t depth = 0; ancestor != nullptr && *ancestor != directory && depth < kMaxDepth; ++depth) {
+    ancestor = parents_.Find(*ancestor);
+  }
+  return ancestor != nullptr && *ancestor == directory;
+}
 
 Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, InodeId directory) {
-  if (thread_id == 0) co_return false;
-  if (const InodeId* known_parent = parents_.Find(directory); known_parent != nullptr && *known_parent == parent) {
-    co_return false;
+  std::optional<Lookup> last;
+  if (const Lookup* const found = lookups_.Find(thread_id)) {
+    if (runtime_.Now() < found->time + kRepetitionTimeout) last = *found;
+    if (!last || last->is_alias) lookups_.Erase(thread_id);
   }
-  const RequestOrigin origin = co_await inspector_.FindRequestOrigin(thread_id);
+  const bool is_below_last = last && last->directory == parent;
+  // The kernel would have to move the entries below an alias as well.
+  const bool is_below_alias = is_below_last && last->is_alias;
+  // The thread has entered the directory, so the move has succeeded.
+  if (is_below_last && !last->is_alias) parents_.Insert(parent, last->parent);
+  const bool is_repeated = last && !last->is_alias && last->parent == parent && last->directory == directory;
+  const InodeId* const known_parent = parents_.Find(directory);
+  const bool may_need_move = (known_parent != nullptr && *known_parent != parent) || is_below_alias || is_repeated;
+  if (known_parent != nullptr && !may_need_move) co_return false;
+  if (IsKnownAncestor(directory, parent)) co_return true;
+  const RequestOrigin origin = thread_id != 0 ? co_await inspector_.FindRequestOrigin(thread_id) : RequestOrigin();
   // A revalidation moves no entry, and an alias would make the kernel drop a valid one with the mounts below it.
   if (origin.is_of_renamed_entry) co_return origin.is_first_lookup;
-  if (origin.is_known) parents_.Insert(directory, parent);
+  if (origin.is_first_lookup && may_need_move) {
+    // A second first lookup proves that the move has failed.
+    const bool needs_alias = is_below_alias || (is_repeated && last->is_first_lookup);
+    lookups_.Insert(thread_id, {parent, directory, runtime_.Now(), /*is_first_lookup=*/true, needs_alias});
+    if (is_repeated) parents_.Insert(directory, InodeId());
+    co_return needs_alias;
+  }
+  // The revalidated entry may be an alias, or another directory's. A first lookup then follows.
+  if (origin.is_revalidation && may_need_move) {
+    lookups_.Insert(thread_id, {parent, directory, is_repeated ? last->time : runtime_.Now()});
+  }
+  if (origin.is_known) {
+    parents_.Insert(directory, parent);
+  } else {
+    parents_.Erase(directory);
+  }
   co_return false;
 }
 

@@ -4,6 +4,9 @@
 // the rename lock of the file system, which a rename between directories holds while it looks up its two names. Such a
 // rename would fail with ESTALE at every attempt. So these lookups get NodeMap::GetAliasNode, which the kernel takes
 // for a different directory. The next lookup of the name returns the usual node id, and so replaces that entry.
+//
+// The alias also serves any other call that the kernel repeats because an unrelated rename had that lock, and a
+// directory that has moved below its former descendant, for which the kernel would give ELOOP.
 #pragma once
 
 #include <sys/types.h>
@@ -27,8 +30,22 @@ class MovedDirectories {
   void RecordMutation(const Operation& operation, const MutationResult& result);
 
  private:
+  // A thread's last lookup of a directory that the kernel may have under another parent.
+  struct Lookup {
+    InodeId parent;
+    InodeId directory;
+    TimePoint time;
+    bool is_first_lookup = false;
+    bool is_alias = false;
+  };
+
+  bool IsKnownAncestor(InodeId directory, InodeId descendant);
+
+  Runtime& runtime_;
   CallerInspector& inspector_;
-  // By directory, the parent under which the kernel has it. A match saves the inspection of the caller.
+  LruCache<pid_t, Lookup> lookups_;
+  // By directory, the parent under which the kernel has it, or InodeId() amid a move. A match saves the inspection of
+  // the caller.
   LruCache<InodeId, InodeId> parents_;
   // Changes whenever the kernel may have moved an alias, and differs from the values of the mount's earlier processes.
   uint64_t rename_epoch_;

@@ -1,0 +1,107 @@
+#include "fuse/device/removed_directories.h"
+
+#include <absl/hash/hash.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxThreadCount = 4096;
+constexpr size_t kMaxNameCount = 16384;
+
+const fuse_in_header& GetHeader(std::span<const char> request) {
+  return *reinterpret_cast<const fuse_in_header*>(request.data());
+}
+
+}  // namespace
+
+RemovedDirectories::RemovedDirectories(RetainedMemory& memory, std::function<bool(uint64_t)> is_node_cached)
+    : memory_(memory),
+      is_node_cached_(std::move(is_node_cached)),
+      last_lookups_(kMaxThreadCount),
+      nodes_by_name_hash_(kMaxNameCount) {
+  for (RetainedRecord& record : memory.TakeInheritedRecords(RecordKind::kRemovedDirectory)) {
+    const auto state = record.Load<State>();
+    directories_[state.node] = {state, std::move(record)};
+  }
+}
+
+uint32_t RemovedDirectories::GetGeneration(uint64_t node) const {
+  const auto found = directories_.find(node);
+  return found != directories_.end() ? found->second.state.generation : 0;
+}
+
+void RemovedDirectories::RecordRequest(std::span<const char> request) {
+  const fuse_in_header& header = GetHeader(request);
+  if (header.opcode == FUSE_FORGET) ForgetNode(header.nodeid);
+  if (header.opcode != FUSE_BATCH_FORGET) return;
+  const auto* const batch = reinterpret_cast<const fuse_batch_forget_in*>(&header + 1);
+  for (const fuse_forget_one& forget : std::span(reinterpret_cast<const fuse_forget_one*>(batch + 1), batch->count)) {
+    ForgetNode(forget.nodeid);
+  }
+}
+
+// The kernel also sends a FORGET for a single reply that it has not used.
+void RemovedDirectories::ForgetNode(uint64_t node) {
+  const auto found = directories_.find(node);
+  if (found != directories_.end() && !found->second.state.is_reused && !is_node_cached_(node)) {
+    directories_.erase(found);
+  }
+}
+
+void RemovedDirectories::PrepareReply(std::span<const char> request, int error, std::span<char> payload) {
+  const fuse_in_header& header = GetHeader(request);
+  const char* const arguments = request.data() + sizeof(header);
+  if (header.opcode == FUSE_LOOKUP) {
+    return RecordLookup(header, arguments, error == 0 ? reinterpret_cast<fuse_entry_out*>(payload.data()) : nullptr);
+  }
+  if (error != 0) return;
+  if (header.opcode == FUSE_RMDIR) return RecordRemoval(header.pid, header.nodeid, arguments);
+  if (header.opcode != FUSE_RENAME && header.opcode != FUSE_RENAME2) return;
+  const bool has_flags = header.opcode == FUSE_RENAME2;
+  if (has_flags && (reinterpret_cast<const fuse_rename2_in*>(arguments)->flags & RENAME_EXCHANGE) != 0) return;
+  const std::string_view source_name(arguments + (has_flags ? sizeof(fuse_rename2_in) : sizeof(fuse_rename_in)));
+  RecordRemoval(header.pid, reinterpret_cast<const fuse_rename_in*>(arguments)->newdir,
+                source_name.data() + source_name.size() + 1);
+}
+
+void RemovedDirectories::RecordLookup(const fuse_in_header& header, std::string_view name, fuse_entry_out* entry) {
+  const Lookup lookup{absl::HashOf(header.nodeid, name),
+                      entry != nullptr && S_ISDIR(entry->attr.mode) ? entry->nodeid : 0};
+  if (Lookup* const last_lookup = last_lookups_.Find(header.pid)) {
+    *last_lookup = lookup;
+  } else if (header.pid != 0) {
+    last_lookups_.Insert(header.pid, lookup);
+  }
+  if (entry == nullptr || lookup.directory_node == 0) return nodes_by_name_hash_.Erase(lookup.name_hash);
+  if (uint64_t* const node = nodes_by_name_hash_.Find(lookup.name_hash)) {
+    *node = lookup.directory_node;
+  } else {
+    nodes_by_name_hash_.Insert(lookup.name_hash, lookup.directory_node);
+  }
+  const auto found = directories_.find(lookup.directory_node);
+  if (found == directories_.end()) return;
+  auto& [state, record] = found->second;
+  if (!std::exchange(state.is_reused, true)) record.Store(state);
+  entry->generation += state.generation;
+}
+
+void RemovedDirectories::RecordRemoval(uint32_t thread_id, uint64_t parent_node, std::string_view name) {
+  const uint64_t name_hash = absl::HashOf(parent_node, name);
+  const uint64_t* const named_node = nodes_by_name_hash_.Find(name_hash);
+  uint64_t node = named_node != nullptr ? *named_node : 0;
+  if (const Lookup* const lookup = last_lookups_.Find(thread_id); lookup != nullptr && lookup->name_hash == name_hash) {
+    node = lookup->directory_node;
+  }
+  nodes_by_name_hash_.Erase(name_hash);
+  last_lookups_.Erase(thread_id);
+  if (node == 0) return;
+  auto& [state, record] =
+      directories_.try_emplace(node, Directory{{node}, {&memory_, RecordKind::kRemovedDirectory}}).first->second;
+  ++state.generation;
+  record.Store(state);
+}
+
+}  // namespace rowan

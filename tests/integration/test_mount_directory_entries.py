@@ -1,0 +1,106 @@
+"""Names stay usable although the kernel keeps entries and inodes that no longer match the volume."""
+
+import os
+import stat
+import subprocess
+import threading
+
+import pytest
+
+from harness import wait_until
+from mount_support import requires_root, run
+
+
+@pytest.fixture
+def shots_cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2)
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["rmdir", "rename"])
+def test_reverted_directory_has_its_files(shots_cluster, is_replaced):
+    mount = shots_cluster.mount("shots")
+    shot = mount.path / "shot"
+    shot.mkdir()
+    (shot / "scene").write_text("content")
+    inode = shot.stat().st_ino
+    shots_cluster.run("snapshot", "create", "shots", "before")
+    for restarts_server in (False, True):
+        descriptor = os.open(shot, os.O_PATH)
+        (shot / "scene").unlink()
+        if is_replaced:
+            (mount.path / "new").mkdir()
+            (mount.path / "new").rename(shot)
+        else:
+            shot.rmdir()
+        if restarts_server:
+            mount.kill_server()
+        shots_cluster.run("volume", "revert", "shots", "before", "--yes")
+        assert (os.listdir(shot), shot.stat().st_ino) == (["scene"], inode)
+        assert (shot / "scene").read_text() == "content"
+        os.close(descriptor)
+
+
+@requires_root
+def test_paths_below_moved_directory_work_beside_other_renames(mounts):
+    first, second = mounts
+    for path in ("left", "right", "review/shot/frames", "approved"):
+        (first / path).mkdir(parents=True)
+    (first / "left/file").touch()
+    (first / "review/shot/frames/1").write_text("content")
+    is_finished = threading.Event()
+
+    def rename_unrelated_file():
+        while not is_finished.is_set():
+            (first / "left/file").rename(first / "right/file")
+            (first / "right/file").rename(first / "left/file")
+
+    renamer = threading.Thread(target=rename_unrelated_file)
+    renamer.start()
+    try:
+        for source, target in [("review", "approved"), ("approved", "review")] * 25:
+            (second / source / "shot").rename(second / target / "shot")
+            assert (first / target / "shot/frames/1").read_text() == "content"
+    finally:
+        is_finished.set()
+        renamer.join()
+
+
+@requires_root
+def test_directory_is_found_below_its_former_child(mounts):
+    first, second = mounts
+    (first / "outer/inner").mkdir(parents=True)
+    (first / "outer/scene").touch()
+    descriptor = os.open(first / "outer/inner", os.O_RDONLY)
+    (second / "outer/inner").rename(second / "inner")
+    (second / "outer").rename(second / "inner/outer")
+    assert stat.S_ISREG(os.stat("outer/scene", dir_fd=descriptor).st_mode)
+    assert run("pwd", "-P", cwd=first / "inner/outer", capture_output=True).stdout == bytes(first / "inner/outer") + b"\n"
+    os.close(descriptor)
+
+
+def test_open_fifo_outlives_its_inode(shots_cluster, mounts):
+    os.mkfifo(mounts[0] / "pipe")
+    descriptor = os.open(mounts[0] / "pipe", os.O_RDWR)
+    inode_count = os.statvfs(mounts[1]).f_files
+    (mounts[0] / "pipe").unlink()
+    wait_until(lambda: os.statvfs(mounts[1]).f_files < inode_count, "the volume has reclaimed the inode")
+    status = os.fstat(descriptor)
+    assert (stat.S_ISFIFO(status.st_mode), status.st_nlink) == (True, 0)
+    os.close(descriptor)
+
+
+@requires_root
+def test_first_access_to_volume_list_by_other_user_succeeds(shots_cluster, mounts):
+    (mounts[0] / "scene").write_text("content")
+    path = shots_cluster.mount("--all").path
+    result = subprocess.run(["cat", path / "shots/scene"], user=1000, group=1000, capture_output=True, text=True)
+    assert (result.stdout, result.stderr) == ("content", "")
+
+
+def test_volume_list_shows_current_acl_of_root(shots_cluster, mounts):
+    root = shots_cluster.mount("--all").path / "shots"
+    for user_id in range(1000, 1005):
+        run("setfacl", "-m", f"u:{user_id}:r", mounts[0])
+        assert os.getxattr(root, "system.posix_acl_access") == os.getxattr(mounts[0], "system.posix_acl_access")

@@ -1,0 +1,248 @@
+"""Every unlock and close ends its locks in the end, and a signal ends only the calls that it should."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from mount_support import expect_errno, run, start_python, try_lock
+
+# The child locks through a descriptor that its parent keeps.
+FORKED_LOCKER = """
+import fcntl, os, signal, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+if os.fork() == 0:
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    print(os.getpid(), flush=True)
+    signal.pause()
+os.wait()
+print(flush=True)
+input()
+"""
+# Runs each line of its input. It prints the errno, or 0.
+INTERPRETER = """
+import ctypes, fcntl, os, signal, sys
+library = ctypes.CDLL(None, use_errno=True)
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+def check(result):
+    if result < 0:
+        raise OSError(ctypes.get_errno(), "")
+for line in sys.stdin:
+    try:
+        exec(line)
+        print(0, flush=True)
+    except OSError as error:
+        print(error.errno, flush=True)
+"""
+
+
+class FileUser:
+    """A process with one open file. The test's own descriptors would be closed by each of its children."""
+
+    def __init__(self, path):
+        self.process = start_python(INTERPRETER, path)
+        assert self.run_statement("pass") == 0
+
+    def start_statement(self, statement):
+        self.process.stdin.write(statement + "\n")
+
+    def read_errno(self):
+        return int(self.process.stdout.readline())
+
+    def run_statement(self, statement):
+        self.start_statement(statement)
+        return self.read_errno()
+
+    def wait_until_blocked(self):
+        wait_until(lambda: "request" in Path(f"/proc/{self.process.pid}/wchan").read_text(), "the call waits")
+
+
+@pytest.fixture
+def create_volume_cluster(create_cluster, fuse):
+    def create(*options):
+        cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, *options)
+        cluster.run("volume", "create", "shots")
+        return cluster
+
+    return create
+
+
+def mount_twice(cluster, *options):
+    """The first mount depends on gateway-0, and the second on gateway-1."""
+    return [cluster.mount("shots", "--gateway", "gateway-0", "--no-failover", *options),
+            cluster.mount("shots", "--gateway", "gateway-1")]
+
+
+def can_lock(path, lock_function, operation=fcntl.LOCK_EX):
+    with open(path, "r+") as file:
+        return try_lock(lock_function, file, operation | fcntl.LOCK_NB)
+
+
+def test_lock_of_process_that_is_killed_in_outage_ends(create_volume_cluster):
+    cluster = create_volume_cluster()
+    first, second = mount_twice(cluster)
+    (second.path / "lock").touch()
+    parent = start_python(FORKED_LOCKER, first.path / "lock")
+    child_pid = int(parent.stdout.readline())
+    cluster.kill_nodes("gateway-0")
+    os.kill(child_pid, signal.SIGKILL)
+    parent.stdout.readline()
+    cluster.start_node("gateway-0")
+    wait_until(lambda: can_lock(second.path / "lock", fcntl.lockf), "the lock has ended", timeout=30)
+    parent.communicate("\n")
+
+
+def test_close_survives_repeated_crashes(create_volume_cluster):
+    cluster = create_volume_cluster()
+    first, second = mount_twice(cluster)
+    (second.path / "lock").touch()
+    user = FileUser(first.path / "other")
+    assert user.run_statement(f"file = open('{first.path}/lock'); fcntl.flock(file, fcntl.LOCK_EX)") == 0
+    cluster.kill_nodes("gateway-0")
+    assert user.run_statement("file.close()") == 0
+    for _ in range(5):
+        first.kill_server(signal.SIGUSR2)
+    cluster.start_node("gateway-0")
+    wait_until(lambda: can_lock(second.path / "lock", fcntl.flock), "the lock has ended", timeout=30)
+
+
+@pytest.mark.parametrize("is_unlinked", [False, True], ids=["range", "unlinked"])
+def test_unlock_of_lost_lock_ends_errors(create_volume_cluster, is_unlinked):
+    cluster = create_volume_cluster("--set", "meta.session_timeout=10s")
+    first, second = mount_twice(cluster)
+    sentinel, user = FileUser(first.path / "sentinel"), FileUser(first.path / "data")
+    assert sentinel.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)") == 0
+    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_EX, 20, 100)") == 0
+    inode_reference = os.open(second.path / "data", os.O_PATH)
+    if is_unlinked:
+        (first.path / "data").unlink()
+    os.kill(first.get_pid(), signal.SIGSTOP)
+    wait_until(lambda: can_lock(second.path / "sentinel", fcntl.flock), "the session has expired")
+    if is_unlinked:
+        wait_until(lambda: not os.path.exists(f"/proc/self/fd/{inode_reference}"), "the inode is reclaimed")
+    else:
+        assert can_lock(second.path / "data", fcntl.lockf)
+    os.close(inode_reference)
+    os.kill(first.get_pid(), signal.SIGCONT)
+    assert sentinel.run_statement("fcntl.flock(descriptor, fcntl.LOCK_UN)") == 0
+    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 10, 100)") == 0
+    with expect_errno(errno.EIO):
+        (first.path / "directory").mkdir()
+    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 10, 110)") == 0
+    (first.path / "directory").mkdir()
+
+
+def test_handled_signal_ends_lock_wait_in_outage_with_eintr(create_volume_cluster):
+    cluster = create_volume_cluster()
+    first, second = mount_twice(cluster)
+    holder, waiter = FileUser(second.path / "lock"), FileUser(first.path / "lock")
+    assert holder.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)") == 0
+    assert waiter.run_statement("signal.signal(signal.SIGTERM, lambda *_: None)") == 0
+    waiter.start_statement("check(library.flock(descriptor, fcntl.LOCK_EX))")
+    waiter.wait_until_blocked()
+    time.sleep(4)  # Beyond the age at which a signal ends a change.
+    cluster.pause_node("gateway-0")
+    time.sleep(0.5)  # Beyond the interval of its polls.
+    waiter.process.terminate()
+    assert waiter.read_errno() == errno.EINTR
+
+
+def test_stop_does_not_end_waiting_read(create_volume_cluster):
+    cluster = create_volume_cluster()
+    reader = FileUser(mount_twice(cluster, "--no-leases")[0].path / "data")
+    cluster.pause_node("gateway-0")
+    reader.start_statement("check(library.read(descriptor, ctypes.create_string_buffer(1), 1))")
+    reader.wait_until_blocked()
+    reader.process.send_signal(signal.SIGSTOP)
+    time.sleep(4)  # Beyond the age at which a signal ends a query.
+    reader.process.send_signal(signal.SIGCONT)
+    cluster.resume_node("gateway-0")
+    assert reader.read_errno() == 0
+
+
+def test_signal_that_dumps_core_ends_waiting_write(create_volume_cluster):
+    cluster = create_volume_cluster()
+    writer = FileUser(mount_twice(cluster)[0].path / "data")
+    assert writer.run_statement("import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))") == 0
+    cluster.pause_node("gateway-0")
+    writer.start_statement("os.write(descriptor, b'x')")
+    writer.wait_until_blocked()
+    writer.process.send_signal(signal.SIGXCPU)
+    assert writer.process.wait(timeout=20) == -signal.SIGXCPU
+
+
+def test_locked_mapping_is_exclusive_after_fault_of_reader(create_volume_cluster):
+    first, second = mount_twice(create_volume_cluster())
+    (second.path / "index").write_bytes(bytes(mmap.PAGESIZE))
+    writer = FileUser(first.path / "index")
+    assert writer.run_statement("import mmap; fcntl.lockf(descriptor, fcntl.LOCK_SH)") == 0
+    assert writer.run_statement("mapping = mmap.mmap(descriptor, 0)") == 0
+    run(sys.executable, "-c", "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], 0), 0, prot=mmap.PROT_READ)[0]",
+        first.path / "index")
+    assert writer.run_statement("mapping[0] = 1") == 0
+    assert not can_lock(second.path / "index", fcntl.lockf, fcntl.LOCK_SH)
+
+
+def test_host_with_exclusive_lock_never_waits_for_mapping(create_volume_cluster):
+    """The order of locks and faults with which SQLite opens a database in WAL mode."""
+    first, second = mount_twice(create_volume_cluster())
+    (second.path / "index").write_bytes(bytes(mmap.PAGESIZE))
+    users = [FileUser(first.path / "index"), FileUser(second.path / "index")]
+    for user in users:
+        assert user.run_statement("import mmap; fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 128)") == 0
+    assert users[0].run_statement("mapping = mmap.mmap(descriptor, 0); mapping[0]") == 0
+    assert users[1].run_statement("fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 120)") == errno.EAGAIN
+
+
+def test_close_without_grant_ends_lock_once_grant_returns(create_volume_cluster):
+    cluster = create_volume_cluster()
+    config = cluster.run_json("access", "issue", "host", cluster.root / "host")["config"]
+    cluster.run("access", "grant", "host", "--volume", "shots", "--write")
+    first, second = cluster.mount("shots", config=config), cluster.mount("shots")
+    user = FileUser(first.path / "lock")
+    assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)") == 0
+    cluster.run("access", "revoke", "host", "--volume", "shots")
+    wait_until(lambda: user.run_statement("os.fchmod(descriptor, 0o644)") == errno.EACCES, "the grant has ended")
+    user.run_statement("os.close(descriptor)")
+    wait_until(lambda: "cannot release a lock" in (first.state_directory / "log").read_text(), "the unlock is refused")
+    cluster.run("access", "grant", "host", "--volume", "shots", "--write")
+    wait_until(lambda: can_lock(second.path / "lock", fcntl.flock), "the lock has ended", timeout=30)
+
+
+def test_locks_are_reclaimed_although_that_outlasts_session_timeout(create_volume_cluster):
+    cluster = create_volume_cluster("--set", "meta.session_timeout=10s")
+    first, second = mount_twice(cluster)
+    user = FileUser(first.path / "sentinel")
+    assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)") == 0
+    assert user.run_statement(f"for index in range(600): fcntl.flock(os.open(f'{first.path}/{{index}}', os.O_CREAT), "
+                              "fcntl.LOCK_SH)") == 0
+    os.kill(first.get_pid(), signal.SIGSTOP)
+    wait_until(lambda: can_lock(second.path / "sentinel", fcntl.flock), "the session has expired")
+    cluster.run("limit", "set", "admin", "--requests", 40)
+    os.kill(first.get_pid(), signal.SIGCONT)
+    assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_UN)") == 0
+    (first.path / "directory").mkdir()
+    assert not any(can_lock(second.path / name, fcntl.flock) for name in ("0", "599"))
+
+
+def test_successor_returns_lease_of_saved_file(create_volume_cluster):
+    first, second = mount_twice(create_volume_cluster(), "--write-back")
+    user = FileUser(first.path / "log")
+    assert user.run_statement("os.write(descriptor, b'record'); os.fsync(descriptor)") == 0
+    first.kill_server()
+    # These commits follow the return.
+    for name in ("first", "second"):
+        (first.path / name).mkdir()
+    os.kill(first.get_pid(), signal.SIGSTOP)
+    try:
+        (second.path / "log").rename(second.path / "log.1")
+    finally:
+        os.kill(first.get_pid(), signal.SIGCONT)
+    assert (second.path / "log.1").read_bytes() == b"record"

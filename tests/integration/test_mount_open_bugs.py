@@ -1,0 +1,121 @@
+"""Known faults of names, locks and signals in a live mount."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from harness.processes import ROWAN_BINARY, find_pid_file_owner
+from harness.samba import share_directory
+from harness.smb_session import FILE_OPEN, GENERIC_WRITE, SmbSession
+from mount_support import requires_root, start_python, try_lock
+
+GENERIC_READ = 0x80000000
+SMB_LOCK, SMB_SHARED_LOCK, SMB_UNLOCK = 10, 0x11, 0x4
+# Writes once before a line of input, and once after it.
+WRITER = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+os.write(descriptor, b"first")
+os.fsync(descriptor)
+print(flush=True)
+input()
+os.write(descriptor, b"second")
+print(flush=True)
+input()
+"""
+
+
+@pytest.fixture
+def cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 1)
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+def becomes_true(predicate):
+    with contextlib.suppress(TimeoutError):
+        return wait_until(predicate, timeout=6)
+    return False
+
+
+@requires_root
+@pytest.mark.xfail(reason="client2-2: SIGKILL of a caller outside the PID namespace is unseen", raises=AssertionError)
+def test_sigkill_ends_waiting_write_of_hidden_caller(cluster):
+    path = cluster.root / "namespaced.mount"
+    path.mkdir()
+    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state")]
+    mount = subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path, *options])
+    try:
+        wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
+        writer = start_python(WRITER, path / "frame")
+        writer.stdout.readline()
+        cluster.pause_node("gateway-0")
+        writer.stdin.write("\n")
+        wait_until(lambda: "request" in Path(f"/proc/{writer.pid}/wchan").read_text(), "the write waits")
+        writer.kill()
+        assert becomes_true(lambda: writer.poll() is not None)
+    finally:
+        subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", path], check=False)
+        mount.kill()
+        mount.wait()
+
+
+@requires_root
+@pytest.mark.xfail(reason="mount-20: unsaved writes keep the processes after umount", raises=AssertionError,
+                   strict=False)
+def test_processes_exit_after_unmount_in_outage(cluster):
+    mount = cluster.mount("shots", "--write-back", "--io-timeout", 0)
+    writer = start_python(WRITER, mount.path / "frame")
+    writer.stdout.readline()
+    cluster.kill_nodes("gateway-0")
+    writer.stdin.write("\n")
+    becomes_true(lambda: "pipe" in Path(f"/proc/{writer.pid}/wchan").read_text() and writer.stdout.readline())
+    writer.send_signal(signal.SIGKILL)
+    writer.wait()
+    subprocess.run(["umount", "--no-canonicalize", mount.path], check=True)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: find_pid_file_owner(mount.pid_file) is None, timeout=18)
+    assert find_pid_file_owner(mount.pid_file) is None
+
+
+@pytest.mark.xfail(reason="KB43: an O_PATH descriptor of a removed file gives ESTALE", raises=AssertionError)
+def test_path_descriptor_outlives_removal(cluster):
+    path = cluster.mount("shots").path
+    (path / "scene").touch()
+    descriptor = os.open(path / "scene", os.O_PATH)
+    try:
+        inode_count = os.statvfs(path).f_files
+        (path / "scene").unlink()
+        wait_until(lambda: os.statvfs(path).f_files < inode_count, "the volume has reclaimed the inode")
+        assert os.path.exists(f"/proc/self/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
+
+
+@requires_root
+@pytest.mark.xfail(reason="connector-12: smbd ends a shared lock with another handle", raises=AssertionError)
+def test_shared_smb_lock_outlives_other_handle(cluster):
+    exported, other = cluster.mount("shots").path, cluster.mount("shots").path
+    (other / "database").write_bytes(bytes(32))
+    with share_directory(cluster, exported) as client:
+        session = SmbSession(client.port, os.urandom(16))
+
+        def set_lock(file_id, flags):
+            session.send_request(SMB_LOCK, struct.pack("<HH4x16sQQI4x", 48, 1, file_id, 0, 10, flags))
+
+        file_ids = []
+        for _ in range(2):
+            session.start_create("database", GENERIC_READ | GENERIC_WRITE, FILE_OPEN)
+            file_ids.append(session.receive_reply()[64:80])
+            set_lock(file_ids[-1], SMB_SHARED_LOCK)
+        set_lock(file_ids[0], SMB_UNLOCK)
+        session.close_file(file_ids[0])
+        with open(other / "database", "r+b") as file:
+            assert not becomes_true(lambda: try_lock(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB, 10))
