@@ -1,0 +1,10 @@
+# Spurious EINTR, ESTALE, EOVERFLOW and ENOSPC (open)
+
+Found by earlier tests. `docs/mounts.md` and `docs/limits.md` list the cases.
+
+Cause: They have separate causes. The kernel sends no request for an `O_PATH` open or a working directory, so nothing keeps
+such an inode.
+
+Fix: Only the cases of bug-history-6, bug-mount-8 and bug-client2-2.
+
+Test: `test_path_descriptor_outlives_removal`.

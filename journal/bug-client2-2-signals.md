@@ -1,0 +1,11 @@
+# A stop ended a read, and some fatal signals ended no write
+
+Found by an independent model-run test of the clients.
+
+Cause: The mount took any interrupt for a handled signal, and only SIGKILL for a fatal one.
+
+Fix: It reads which signals the caller handles and ignores. Still open: the signals of a caller outside the PID namespace are
+unknown. Failing its changes at any interrupt was rejected, because a SIGCHLD would then lose a write.
+
+Test: `test_stop_does_not_end_waiting_read`, `test_signal_that_dumps_core_ends_waiting_write` and
+`test_sigkill_ends_waiting_write_of_hidden_caller`.

@@ -1,0 +1,10 @@
+# A mount whose two processes were killed hung instead of ending
+
+Found by an independent model-run test of the connectors.
+
+Cause: As in bug-connector-13.
+
+Fix: The same watchdog. Still open: SIGKILL of the watchdog too, as for a whole control group. Only a running process can
+abort a connection, so that needs `umount -f`.
+
+Test: `test_mount_ends_while_notification_writes_dirty_pages`.

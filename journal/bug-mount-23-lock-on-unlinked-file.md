@@ -1,0 +1,10 @@
+# A lock on an unlinked file left the mount failing after an expiry
+
+Found by an independent model-run test of mounts.
+
+Cause: The inode had been reclaimed, so the unlock failed before it ended the loss.
+
+Fix: An unlock of a reclaimed inode succeeds. Until then changes still fail, because another host may have taken the lock
+before it removed the file.
+
+Test: `test_unlock_of_lost_lock_ends_errors`.

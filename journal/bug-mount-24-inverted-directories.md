@@ -1,0 +1,9 @@
+# Inverted directories gave ELOOP
+
+Found by an independent model-run test of mounts.
+
+Cause: The kernel refuses to move an entry below its own descendant.
+
+Fix: Such a lookup gets the alias node. It needs a mount made by root.
+
+Test: `test_directory_is_found_below_its_former_child`.

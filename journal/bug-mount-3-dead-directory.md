@@ -1,0 +1,13 @@
+# A directory that exists stayed empty on one host
+
+Found by an independent model-run test of mounts, and one of backups: after `rm -r` and a revert, or an `rmdir` that raced
+with a rename.
+
+Cause: The kernel marks the inode that it has removed as dead, and reused it for a lookup with the same node id and
+generation.
+
+Fix: `RemovedDirectories` raises the generation of that node, also across restarts. A descriptor of the dead inode then gives
+EIO. A second node id was rejected, because notifications would miss it. Limits: it needs Linux 5.14, and misses a removal
+whose lookup the previous server has answered.
+
+Test: `test_reverted_directory_has_its_files`.
