@@ -76,7 +76,8 @@ def test_directory_is_found_below_its_former_child(mounts):
     (second / "outer/inner").rename(second / "inner")
     (second / "outer").rename(second / "inner/outer")
     assert stat.S_ISREG(os.stat("outer/scene", dir_fd=descriptor).st_mode)
-    assert run("pwd", "-P", cwd=first / "inner/outer", capture_output=True).stdout == bytes(first / "inner/outer") + b"\n"
+    path = first / "inner/outer"
+    assert run("pwd", "-P", cwd=path, capture_output=True, text=True).stdout == f"{path}\n"
     os.close(descriptor)
 
 
