@@ -8,4 +8,4 @@
 
 **Fix.** `MapStore` remembers whether a volume has absent objects.
 
-**Test.** `MapStoreTest.ReportsDoNotScanTheStoreAgain`.
+**Test.** `AbsentObjectsTest.ReportsDoNotScanTheStoreAgain`.

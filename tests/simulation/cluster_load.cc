@@ -213,13 +213,11 @@ void ClusterLoad::Finish() {
   std::vector<VolumeInfo> volumes = releases_ ? releases_->volumes() : std::vector<VolumeInfo>();
   for (const LoadedVolume& volume : volumes_) volumes.push_back(volume.info);
   ASSERT_THAT(cluster_.WaitUntilOk([&] { return AuditStorage(cluster_, volumes); }), IsOk());
+  EXPECT_EQ(cluster_.GetMetric("shard_discarded_replicas_total"), 0) << "the replicas of a shard have diverged";
   context_.expects_success = true;
   ASSERT_TRUE(cluster_.simulator().RunUntilComplete(VerifyWorkloads()));
   if (testing::Test::HasFailure()) return;
   ASSERT_TRUE(cluster_.simulator().RunUntilComplete(DeleteEverything()));
-  if (cluster_.WaitUntilOk([&] { return CheckStoresAreEmpty(cluster_); }).ok()) return;
-  // A retransmitted request can create a snapshot after that deletion, and it keeps the files not yet reclaimed.
-  ASSERT_TRUE(cluster_.simulator().RunUntilComplete(DeleteSnapshots()));
   ASSERT_THAT(cluster_.WaitUntilOk([&] { return CheckStoresAreEmpty(cluster_); }), IsOk());
 }
 

@@ -39,6 +39,7 @@ void RandomizeMeta(MetaOptions& meta, RandomSource& random) {
   meta.shard.recoding_quiet_period = random.DrawDuration(500ms, 10s);
   meta.shard.recoding_age = random.DrawDuration(300ms, 10s);
   meta.shard.leases.quiet_period = random.DrawDuration(10ms, 2s);
+  meta.shard.comparison_interval = meta.raft.scrub_interval;
   meta.shard.leases.first_quiet_period = meta.shard.leases.quiet_period / 10;
 }
 
