@@ -13,8 +13,9 @@ constexpr Duration kEvaluationInterval = 250ms;
 
 // The leader may run release 0.2, which takes `uses_wire_version_2` for release 0.1 and refuses the call.
 PeerIdentity MakeRelayedIdentity(PeerIdentity caller, FeatureVersion feature_version) {
-  if (feature_version < kFeatureVersion3)
+  if (feature_version < kFeatureVersion3) {
     caller.uses_wire_version_3 |= std::exchange(caller.uses_wire_version_2, false);
+  }
   return caller;
 }
 

@@ -105,7 +105,8 @@ def test_disk_is_lost(create_small_cluster):
             runbook.run("rowan access revoke --serial SERIAL", SERIAL=certificate["serial"])
             runbook.run("rowan node restore NAME", NAME=name)
             assert load_settings(cluster, name) == expected_settings
-            assert list((cluster.get_node_directory(name) / "data").iterdir()) == []
+            data_directory = cluster.get_node_directory(name) / "data"
+            assert sorted(path.name for path in data_directory.iterdir()) == ["identity", "identity.copy"]
             cluster.start_node(name)
             runbook.wait_for_success("rowan status --check")
     # The restored nodes now have the only copy, and half of the quorum.

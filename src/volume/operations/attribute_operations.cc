@@ -170,8 +170,9 @@ void RemoveCapabilities(LiveVolume& volume, Inode& inode) {
 
 void RemovePrivileges(const OperationContext& context, Inode& file, bool clears_privilege_bits) {
   if (clears_privilege_bits) file.attributes.mode &= ~GetPrivilegeBits(file.attributes.mode);
-  if (file.attributes.has_xattrs && context.feature_version >= kFeatureVersion4)
+  if (file.attributes.has_xattrs && context.feature_version >= kFeatureVersion4) {
     RemoveCapabilities(context.volume, file);
+  }
 }
 
 void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask) {
