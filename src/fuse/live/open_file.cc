@@ -348,12 +348,27 @@ Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
 }
 
 // Polls with a query, which costs no log entry. An unlock on this host ends the wait at once.
+// Waiters for the same lock whose owners hold none have the same conflicts, so only one of them polls. Otherwise each
+// would commit an attempt whenever the lock is free, and the next unlock would wait for all of those.
 Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_interrupted) {
+  const std::tuple key(lock.type, lock.is_flock, lock.first_offset, lock.last_offset);
+  const uint64_t failed_poll_count = failed_poll_count_;
+  bool is_poller = false;
+  const absl::Cleanup stop_polling = [&] {
+    if (is_poller) polled_locks_.erase(key);
+  };
   for (Duration interval = kMinLockPollInterval;; interval = std::min(2 * interval, kMaxLockPollInterval)) {
     co_await WaitUntil(runtime_, lock_changed_, runtime_.Now() + interval / 2 + runtime_.GetRandomDuration(interval));
     if (is_interrupted()) co_return MakeError(ErrorCode::kInterrupted);
-    ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict, co_await TestLock(lock));
-    if (conflict.type == LockType::kUnlocked) co_return Status{};
+    // After a failure all waiters poll, so that their timeouts do not add up.
+    if (!is_poller && lock.type != LockType::kMapping && failed_poll_count_ == failed_poll_count &&
+        !state_.lock_handles.contains({lock.owner, lock.is_flock})) {
+      is_poller = polled_locks_.insert(key).second;
+      if (!is_poller) continue;
+    }
+    const Result<FileLock> conflict = co_await TestLock(lock);
+    if (!conflict.ok()) ++failed_poll_count_;
+    if (!conflict.ok() || conflict->type == LockType::kUnlocked) co_return conflict.status();
   }
 }
 

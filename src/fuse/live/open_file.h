@@ -168,6 +168,9 @@ class OpenFile {
   Semaphore lock_mutex_{1};
   LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
+  // The type, `is_flock` and offsets of each lock for which a waiter polls.
+  std::set<std::tuple<LockType, bool, uint64_t, uint64_t>> polled_locks_;
+  uint64_t failed_poll_count_ = 0;
   bool is_repeating_unlocks_ = false;
   TaskGroup closes_;
   TaskGroup unlocks_;
