@@ -1,11 +1,14 @@
 #include "base/log.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
+
+#include "base/log_writer.h"
 
 namespace rowan {
 namespace {
@@ -24,9 +27,19 @@ spdlog::level::level_enum ConvertLevel(LogLevel level) {
   return kLevels.at(static_cast<size_t>(level));
 }
 
+class LineSink final : public spdlog::sinks::base_sink<std::mutex> {
+ protected:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    WriteLogLine({line.data(), line.size()});
+  }
+  void flush_() override {}
+};
+
 spdlog::logger& GetLogger() {
   static const auto logger = [] {
-    auto created = spdlog::stderr_logger_mt("rowan");
+    auto created = spdlog::create<LineSink>("rowan");
     created->set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
     return created;
   }();

@@ -13,6 +13,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/log_writer.h"
 #include "cli/output.h"
 #include "runtime/file_descriptor.h"
 
@@ -31,6 +32,7 @@ constexpr Duration kProgressDelay = 2s;
   dup2(null_device, STDIN_FILENO);
   dup2(log_file, STDOUT_FILENO);
   dup2(log_file, STDERR_FILENO);
+  EnableLogWriteTimeout();
   dup2(report_pipe, kReportDescriptor);
   fcntl(kReportDescriptor, F_SETFD, FD_CLOEXEC);
   closefrom(kReportDescriptor + 1);

@@ -1,11 +1,13 @@
 """A release mount whose state directory, which holds its floor, pins and disk cache, is full, failed or frozen."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import random
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -107,3 +109,24 @@ def test_release_that_was_read_is_in_the_durable_floor(fuse, state_disk, create_
     with freeze_disk(state_disk), contextlib.suppress(OSError):
         cluster.run("release", "publish", "assets")
         assert os.readlink(root / "current") == "releases/1" or floor_path.read_bytes() != old_floor
+
+
+def test_mount_logs_an_error_while_its_state_disk_is_frozen(fuse, state_disk, create_cluster, request):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "assets")
+    root = cluster.root / "assets"
+    root.mkdir()
+    client = Client(root, state_disk / "state", cluster.config, ["mount", "assets", root, "--io-timeout", 3],
+                    is_mount=True)
+    client.start()
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", root], check=True))
+    log_path = client.state_directory / "log"
+    log_bytes = log_path.stat().st_size
+
+    with ThreadPoolExecutor(1) as executor, freeze_disk(state_disk):
+        cluster.pause_node("gateway-0")
+        assert executor.submit(os.stat, root / "absent").exception(30).errno == errno.EIO
+        cluster.resume_node("gateway-0")
+        wait_until(lambda: executor.submit(os.mkdir, root / "directory").exception(30) is None
+                   or (root / "directory").exists(), "the mount works again")
+    wait_until(lambda: log_path.stat().st_size > log_bytes, "the queued lines are written")
