@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxConnectionBytes = 2 * kMaxPayloadBytes;
 // Bounds the number of requests in flight, and covers a reply without data.
 constexpr size_t kMinRequestCostBytes = 64 * kKiB;
+// A shard reclaims a smaller range within the commit of its trim.
+constexpr uint64_t kMaxConcurrentTrimBytes = 8 * kMiB;
 constexpr Duration kNegotiationTimeout = 60s;
 
 // A request above kMaxIoBytes becomes several, each of which is atomic.
@@ -132,7 +134,7 @@ Task<Result<BufferList>> NbdConnection::ExecuteRequest(const Request& request, B
   } else if ((request.flags & kCommandNoHole) != 0) {
     ROWAN_CO_RETURN_IF_ERROR(co_await WriteZeros(range));
   } else {
-    ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(AllocateRange{kRootInode, range, /*punches_hole=*/true}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await PunchHole(range));
   }
   co_return EncodeSuccess(request, settings_);
 }
@@ -174,6 +176,19 @@ Task<Status> NbdConnection::WriteZeros(ByteRange range) {
         co_await Write(range.offset + part_offset, zeros.Slice(0, std::min(zeros.size(), range.length - part_offset))));
   }
   co_return Status{};
+}
+
+Task<Status> NbdConnection::PunchHole(ByteRange range) {
+  Semaphore::Permit permit;
+  if (range.length > kMaxConcurrentTrimBytes) {
+    const uint64_t failed_trim_count = activity_.failed_trim_count;
+    permit = co_await activity_.large_trim_mutex.Acquire();
+    // In an outage, the timeouts of the queued trims must not add up.
+    if (activity_.failed_trim_count != failed_trim_count) permit = {};
+  }
+  const auto result = co_await client_.Mutate(AllocateRange{kRootInode, range, /*punches_hole=*/true});
+  if (!result.ok()) ++activity_.failed_trim_count;
+  co_return result.status();
 }
 
 void NbdConnection::QueueReply(const BufferList& reply, RequestResources resources) {

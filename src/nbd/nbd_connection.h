@@ -26,6 +26,9 @@ struct ServerActivity {
   bool is_stopping = false;
   // Counts the requests in progress: each holds a copy until its reply has been sent.
   std::shared_ptr<Empty> request_token = std::make_shared<Empty>();
+  // A shard refuses trims while 64 large ones await reclamation. In this queue they use up no I/O timeout.
+  Semaphore large_trim_mutex{1};
+  uint64_t failed_trim_count = 0;
 
   bool has_requests() const { return request_token.use_count() > 1; }
   bool is_busy() const { return request_token.use_count() > kMinBusyRequestCount; }
@@ -56,6 +59,7 @@ class NbdConnection {
   Task<Result<BufferList>> Read(ByteRange range);
   Task<Status> Write(uint64_t offset, Buffer payload);
   Task<Status> WriteZeros(ByteRange range);
+  Task<Status> PunchHole(ByteRange range);
   void QueueReply(const BufferList& reply, RequestResources resources);
   Task<> SendReplies();
 
