@@ -10,3 +10,7 @@
 some jobs of a mount wait for that loop.
 
 **Test.** `test_store_survives_a_time_without_new_threads`.
+
+**Mounts** had the same mistake in three places. Without a further device thread, the running threads and the loop do its work. A
+notification to the kernel waits for its thread. `release exec` warns that an unmount will not reach the job, which has no test. The other
+tests are `test_mount_replies_without_new_threads` and `test_mapping_is_refreshed_after_a_time_without_new_threads`.

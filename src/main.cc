@@ -24,6 +24,11 @@ void InstallCrashHandler(const char* program_path) {
   options.call_previous_handler = true;  // A sanitizer's.
   absl::InstallFailureSignalHandler(options);
   std::signal(SIGTERM, SIG_DFL);  // Abseil counts it as a failure.
+  // The handler aborts if it cannot map memory, and would then run again without end.
+  struct sigaction action{};
+  sigaction(SIGABRT, nullptr, &action);
+  action.sa_flags |= static_cast<int>(SA_RESETHAND);
+  sigaction(SIGABRT, &action, nullptr);
 }
 
 }  // namespace

@@ -7,8 +7,10 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <system_error>
 #include <thread>
 
+#include "base/log.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
@@ -70,11 +72,17 @@ std::optional<PinnedNamespace> PinnedNamespace::TryEnter(const std::string& moun
 }
 
 void PinnedNamespace::FollowUnmount() const {
-  std::thread([*this] {
+  const auto follow = [*this] {
     const FileDescriptor table(open(kMountTablePath, O_RDONLY | O_CLOEXEC));
     for (pollfd change{table.get(), POLLPRI}; !FindLine(kMountTablePath, mount_key_).empty();) poll(&change, 1, -1);
     umount2(mount_point_.c_str(), MNT_DETACH);
-  }).detach();
+  };
+  try {
+    std::thread(follow).detach();
+  } catch (const std::system_error& error) {
+    // The job is already running, and keeps its release without this thread.
+    LogWarning("an unmount of {:?} will not reach this job: cannot start a thread: {}", mount_point_, error.what());
+  }
 }
 
 }  // namespace rowan

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <system_error>
 
 #include "runtime/posix/event_loop.h"
 #include "runtime/posix/poll_policy.h"
@@ -48,7 +49,11 @@ void DeviceThreads::Start(bool has_permanent_thread) {
   min_thread_count_ = has_permanent_thread ? 1 : 0;
   max_thread_count_ = std::clamp(CountUsableCores() / kCoresPerThread, min_thread_count_,
                                  has_permanent_thread ? kMaxThreadCount : kMaxWriterCount);
-  has_permanent_thread ? ChangeActiveCount(+1) : loop_reading_.Spawn(ReadOnLoop());
+  if (has_permanent_thread) ChangeActiveCount(+1);
+  if (started_count_ > 0) return;
+  min_thread_count_ = 0;  // The permanent thread may have failed to start.
+  max_thread_count_ = std::min(max_thread_count_, kMaxWriterCount);
+  loop_reading_.Spawn(ReadOnLoop());
 }
 
 Task<> DeviceThreads::ReadOnLoop() {
@@ -106,11 +111,15 @@ void DeviceThreads::ChangeActiveCount(int change) {
   if (is_stopping_) return;
   active_count_ = compute_count();
   if (const size_t index = started_count_; index < active_count_) {
-    ++started_count_;
-    readers_[index].thread = std::thread([this, index] {
-      pthread_setname_np(pthread_self(), "fuse");
-      index < min_thread_count_ ? RunPermanentThread() : RunExtraThread(index);
-    });
+    try {
+      readers_[index].thread = std::thread([this, index] {
+        pthread_setname_np(pthread_self(), "fuse");
+        index < min_thread_count_ ? RunPermanentThread() : RunExtraThread(index);
+      });
+      ++started_count_;
+    } catch (const std::system_error&) {
+      active_count_ = index;  // At the limit on tasks, the running threads and the loop do the work.
+    }
   } else if (change > 0) {
     readers_[active_count_ - 1].activated.notify_one();
   } else if (active_count_ == 0) {

@@ -10,12 +10,16 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <system_error>
 #include <thread>
 
 #include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
+
+constexpr std::chrono::milliseconds kThreadRetryInterval{20};
 
 // Returns a number above all descriptors of the calling thread. RLIMIT_NOFILE is one too, but can be a billion.
 int ReadDescriptorTableSize() {
@@ -43,14 +47,24 @@ bool UnshareDescriptors(int end_descriptor) {
 }  // namespace
 
 void RunWithPrivateDescriptors(int device, const std::function<void()>& function) {
-  std::thread([&] {
+  const auto run = [&] {
     if (UnshareDescriptors(std::max(device, STDERR_FILENO) + 1) && device >= 0) {
       CloseDescriptors(STDERR_FILENO + 1, device);
       const long clone = syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR);
       if (syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &device) == 0) syscall(SYS_dup3, clone, device, 0);
     }
     function();
-  }).join();
+  };
+  // At the limit on tasks it waits: the call may neither be skipped nor use the process's descriptor table.
+  std::thread thread;
+  while (!thread.joinable()) {
+    try {
+      thread = std::thread(run);
+    } catch (const std::system_error&) {
+      std::this_thread::sleep_for(kThreadRetryInterval);
+    }
+  }
+  thread.join();
 }
 
 }  // namespace rowan

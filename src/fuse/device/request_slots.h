@@ -2,8 +2,11 @@
 //
 // Slots are in shared memory, and there is no moment at which a request is in neither the kernel's queue nor a slot. So
 // the successor of a killed process finds every request that awaits a reply, although the kernel never resends one.
+// All slots have the same size in the file, but only the start of a small request's slot is mapped, which saves
+// address space.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <linux/fuse.h>
 
 #include <span>
@@ -44,8 +47,11 @@ struct RequestSlot {
 // Thread-safe.
 class RequestSlots {
  public:
-  // `file` is as for SharedMemory.
+  // The caller keeps `file` open.
   RequestSlots(int file, bool receives_writes);
+  RequestSlots(const RequestSlots&) = delete;
+  RequestSlots& operator=(const RequestSlots&) = delete;
+  ~RequestSlots();
 
   // The slots that were in use at construction, in the order of their requests.
   std::vector<RequestSlot*> TakeInheritedSlots() { return std::move(inherited_slots_); }
@@ -57,15 +63,24 @@ class RequestSlots {
   void Free(RequestSlot& slot);
 
  private:
-  RequestSlot& Allocate();
+  struct FreeList {
+    // The most recently used is last.
+    std::vector<RequestSlot*> slots;
+    size_t resident_bytes = 0;
+  };
 
+  RequestSlot& Allocate(size_t request_bytes);
+  RequestSlot& MapNextSlot(size_t request_bytes);
+  size_t GetMappedBytes(const RequestSlot& slot) const;
+
+  const int file_;
   const size_t max_request_bytes_;
   SpinMutex mutex_;  // Guards the members below.
-  SharedMemory memory_;
+  std::vector<RequestSlot*> slots_;
+  absl::flat_hash_set<const RequestSlot*> large_slots_;
   std::vector<RequestSlot*> inherited_slots_;
-  // The most recently used is last.
-  std::vector<RequestSlot*> free_slots_;
-  size_t free_resident_bytes_ = 0;
+  FreeList free_small_slots_;
+  FreeList free_large_slots_;
 };
 
 }  // namespace rowan

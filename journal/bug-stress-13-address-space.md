@@ -1,0 +1,18 @@
+# stress-13: a mount crashes under `ulimit -v`, and its crash handler loops
+
+**Found by** an independent model-run stress test.
+
+**Showed as** repeated aborts with 1,200 waiting lookups and a limit of 4 GB. Once, the crash handler wrote 9.7 GB of log.
+
+**Cause.** Each request in progress mapped a slot of 4 MiB. Abseil's handler aborts if it cannot map memory, and so entered itself again.
+
+**Fix.** A request of up to 188 KiB maps 192 KiB of its slot. The file's layout is the same, so takeovers work across releases. A second
+SIGABRT ends the process. Pausing the reads of the device was rejected: waiters for a lock could take all slots, and exclude the unlock.
+
+**Remains.** Each larger write in progress still maps 4 MiB, and a mount that exhausts its address space still aborts and is restarted.
+`ulimit -f` still counts 4 MiB for each request. Free slots may keep 32 MiB for each of the two sizes.
+
+In 2 of over 120 runs of the original case with this fix, the lookups had not ended at the timeout, of 100 s and of 30 s. The load
+average was above 100. In the second, the mount had logged nothing and used 441 MB of address space. No run with diagnostics repeated it.
+
+**Tests.** `test_small_requests_need_little_address_space`, `test_crash_handler_ends_without_address_space`.
