@@ -1,6 +1,8 @@
 // Cache groups (I20) with production sites and hosts, and with members that fail or lie.
 #include "client/cache_group/cache_group.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "base/checksum.h"
@@ -171,13 +173,13 @@ class CacheGroupTest : public testing::Test {
   }
 
   // How many times the sites send the release while the hosts from `first_index` on read it.
-  double CountSiteCopies(size_t first_index = 0) {
+  double CountSiteCopies(size_t first_index = 0, Duration max_read_time = kMaxReadTime) {
     const auto get_sent_bytes = [&] {
       return cluster_.GetMetric("rpc_bytes_sent_total", "site-0") +
              cluster_.GetMetric("rpc_bytes_sent_total", "site-1");
     };
     const uint64_t initial_bytes = get_sent_bytes();
-    EXPECT_LT(Run(ReadOnHosts(first_index)), kMaxReadTime);
+    EXPECT_LT(Run(ReadOnHosts(first_index)), max_read_time);
     return static_cast<double>(get_sent_bytes() - initial_bytes) / kReleaseBytes;
   }
 
@@ -234,6 +236,14 @@ TEST_F(CacheGroupTest, ReadersDoNotRepeatAFetchThatQueuesAtTheSite) {
   for (const char* site : {"site-0", "site-1"}) cluster_.simulator().SetHostLink(site, {.bits_per_second = 16'000'000});
   EXPECT_LT(CountSiteCopies(), 1.1);
   EXPECT_EQ(cluster_.GetMetric("cache_group_suspensions_total"), 0);
+}
+
+// Expected failure, KB47: the site's queue outlasts a reader's attempts at the owner, so each reader asks the site too.
+TEST_F(CacheGroupTest, ReadersDoNotRepeatAFetchThatQueuesForSecondsAtTheSite) {
+  AddHosts(kCrowdSize);
+  for (const char* site : {"site-0", "site-1"}) cluster_.simulator().SetHostLink(site, {.bits_per_second = 4'000'000});
+  const double copy_count = CountSiteCopies(/*first_index=*/0, /*max_read_time=*/60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copy_count, 2), "copy_count");
 }
 
 TEST_F(CacheGroupTest, ReadersUseGatewaysWhileASlowSiteFillsTheGroup) {
