@@ -12,7 +12,7 @@ SIGABRT ends the process. Pausing the reads of the device was rejected: waiters 
 **Remains.** Each larger write in progress still maps 4 MiB, and a mount that exhausts its address space still aborts and is restarted.
 `ulimit -f` still counts 4 MiB for each request. Free slots may keep 32 MiB for each of the two sizes.
 
-In 2 of over 120 runs of the original case with this fix, the lookups had not ended at the timeout, of 100 s and of 30 s. The load
+In 2 of over 120 runs of the original case with this fix, it had no result at its timeout, of 100 s and of 30 s. The load
 average was above 100. In the second, the mount had logged nothing and used 441 MB of address space. No run with diagnostics repeated it.
 
 **Tests.** `test_small_requests_need_little_address_space`, `test_crash_handler_ends_without_address_space`.
