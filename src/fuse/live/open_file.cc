@@ -417,8 +417,9 @@ Task<Status> OpenFile::TryUnlocks() {
     if (!is_unlocked && !is_refused) co_return status;
     state_.pending_unlocks.erase(state_.pending_unlocks.begin());
     if (is_unlocked) state_.lock_ranges = ChangeLocks(std::move(state_.lock_ranges), unlock);
-    if (const LockHolder holder{unlock.owner, unlock.is_flock}; !HasLockRange(holder))
+    if (const LockHolder holder{unlock.owner, unlock.is_flock}; !HasLockRange(holder)) {
       state_.lock_handles.erase(holder);
+    }
     if (state_.lock_handles.empty()) client_.ForgetLocks(inode());
     RetainState();
     lock_changed_.NotifyAll();
