@@ -60,6 +60,10 @@ struct ReleaseRecord {
   std::string publisher;
   ReleaseNumber rollback_source;
   std::set<std::string> holds;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  // The release that was activated last before this one. Set from feature version 4 on.
+  ReleaseNumber previous_number;
 };
 
 // Never erased, so that release numbers never repeat (I10).

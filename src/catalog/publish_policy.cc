@@ -76,7 +76,7 @@ Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request
     return MakeError(ErrorCode::kNotFound, "channel {:?} has the content of release {}, and no release before that one",
                      request.channel, original);
   }
-  const auto& [number, record] = *std::prev(next);
+  const ReleaseNumber number = std::prev(next)->first;
   // A retired release may have been a rollback, which replaced the content of the releases before it.
   if (!channel.releases.contains(original)) {
     return MakeError(ErrorCode::kNotFound,
@@ -84,16 +84,13 @@ Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request
                      "pass its number",
                      request.channel, original, number);
   }
-  // If `record` has always been within the retention count, a missing number belongs to a cancelled publish, which was
-  // never current. Only a hold or a host keeps a release beyond that count, which may have been raised since.
-  const auto newer_count = std::distance(next, channel.releases.upper_bound(channel.GetCurrentNumber()));
-  const bool may_have_exceeded_retention =
-      newer_count >= channel.retention_count || !record.holds.empty() || record.retiring_version;
-  if (number + 1 != original && may_have_exceeded_retention) {
-    return MakeError(ErrorCode::kNotFound,
-                     "the release before release {} of channel {:?} has been retired; to return to release {}, pass "
-                     "its number",
-                     original, request.channel, number);
+  // Only the activation's record proves that the missing numbers belong to cancelled publishes, and were never current.
+  if (number + 1 != original && channel.releases.at(original).previous_number != number) {
+    return MakeError(
+        ErrorCode::kNotFound,
+        "the release before release {} of channel {:?} has been retired, or is unknown; to return to release {}, pass "
+        "its number",
+        original, request.channel, number);
   }
   request.number = number;
   return {};

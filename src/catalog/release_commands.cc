@@ -227,9 +227,11 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) 
 }
 
 Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* record, FindRelease(context.state, command.release));
+  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, command.release));
   if (record->state != ReleaseState::kStaging) return MakeError(ErrorCode::kConflict);
-  context.state.channels.at(command.release.channel).last_activated_number = command.release.number;
+  const ReleaseNumber previous_number =
+      std::exchange(context.state.channels.at(command.release.channel).last_activated_number, command.release.number);
+  if (context.state.topology.HasFeatureVersion(kFeatureVersion4)) record->previous_number = previous_number;
   UpdateChannel(context, command.release.channel);
   return {};
 }

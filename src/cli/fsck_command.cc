@@ -103,9 +103,12 @@ Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report
   while (!summary) {
     ROWAN_ASSIGN_OR_RETURN(summary, admin.CallVolume(request));
   }
-  if (summary->defect_count == 0) return {};
   for (const std::string& file : summary->damaged_files) {
     report.problems.push_back(fmt::format("In volume {:?}, {}", volume.name, file));
+  }
+  if (summary->defect_count == 0) {
+    if (summary->damaged_files.empty()) return {};
+    return MakeError(ErrorCode::kCorrupt, "files lack their data; restore them from a backup");
   }
   return MakeError(ErrorCode::kCorrupt, "its map lacks records; see \"A map lacks records\" in the runbooks");
 }

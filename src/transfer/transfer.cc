@@ -55,16 +55,24 @@ Task<Result<TreeInode::Pointer>> WalkPath(VolumeTree& volume, PathComponents com
   co_return inode;
 }
 
-Task<Status> RunMarkedImport(VolumeClient& client, std::string local_path, std::string path, Task<Status> copy) {
+Task<Status> RunMarkedImport(VolumeClient& client, std::string local_path, std::vector<ExcludePattern> exclude_patterns,
+                             std::string path, Task<Status> copy) {
   MarkImport mark{path};
   if (client.feature_version() >= kFeatureVersion4) {
-    std::error_code error;  // It leaves the path empty, which matches no other import.
+    std::error_code error;
     mark.source_path = std::filesystem::canonical(local_path, error);
+    if (error) mark.source_path = std::filesystem::absolute(local_path, error);  // A dangling symlink.
+    // An import of another subset is no repetition.
+    for (const auto& [glob, is_anchored, requires_directory] : exclude_patterns) {
+      mark.source_path += fmt::format("{}{:d}{:d}{}", '\0', is_anchored, requires_directory, glob);
+    }
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await client.Mutate(mark));
   if (const Status status = co_await copy; status.code == ErrorCode::kReadOnly) {
-    co_return MakeError(status.code, "{}; a revert, demotion or exclusive writer has stopped the import to {:?}",
-                        status, path);
+    co_return MakeError(
+        status.code,
+        "{}; a revert, a demotion, an exclusive writer or its own repetition has stopped the import to {:?}", status,
+        path);
   } else if (!status.ok()) {
     co_return MakeError(status.code, "{}; releases of {:?} are blocked until an import to {:?} succeeds", status,
                         client.volume().name, path);
@@ -104,7 +112,7 @@ Task<Status> ImportImage(VolumeTree& volume, std::string local_path, TreeInode& 
                         image.attributes().size, name, device->attributes().size);
   }
   if (options.is_dry_run) co_return co_await CopyTree(image, nullptr, name, options, progress);
-  co_return co_await RunMarkedImport(client, local_path, "/", OverwriteBlocks(client, image, *device, progress));
+  co_return co_await RunMarkedImport(client, local_path, {}, "/", OverwriteBlocks(client, image, *device, progress));
 }
 
 Status CheckDirectoryTarget(const Result<TreeInode::Pointer>& target, const std::string& path) {
@@ -226,7 +234,8 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool&
   if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
   Task<Status> copy = CopyTree(**source, parent->get(), name, options.copy, progress);
   co_return co_await (is_dry_run ? std::move(copy)
-                                 : RunMarkedImport(client, options.local_path, target_path, std::move(copy)));
+                                 : RunMarkedImport(client, options.local_path, options.copy.exclude_patterns,
+                                                   target_path, std::move(copy)));
 }
 
 Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,

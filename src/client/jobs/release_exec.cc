@@ -1,7 +1,9 @@
 #include "client/jobs/release_exec.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 
 #include <cerrno>
@@ -107,12 +109,14 @@ bool IsFromTerminal(const siginfo_t& received) {
   return number == SIGINT || number == SIGQUIT || number == SIGTSTP || number == SIGWINCH;
 }
 
-// Takes the default action of the blocked SIGTSTP, so that the parent sees the job stop.
-void StopProcess() {
+// Takes the default action of a pending SIGTSTP, so that the parent sees the job stop. The signal stays pending until
+// then, so that a SIGCONT cancels it; raising it again would discard that SIGCONT instead.
+void ForwardPendingStop(pid_t inner_id) {
   sigset_t signals;
+  if (sigpending(&signals) != 0 || sigismember(&signals, SIGTSTP) != 1) return;
+  sigqueue(inner_id, SIGTSTP, {.sival_int = 0});
   sigemptyset(&signals);
   sigaddset(&signals, SIGTSTP);
-  raise(SIGTSTP);
   sigprocmask(SIG_UNBLOCK, &signals, nullptr);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
@@ -146,11 +150,17 @@ int SuperviseCommand(pid_t command_id, pid_t outer_id, const sigset_t& signals) 
 // it executes.
 int ForwardSignals(pid_t inner_id, const sigset_t& signals, const std::set<pid_t>& earlier_children) {
   int status = 0;
+  const FileDescriptor pending(signalfd(-1, &signals, SFD_CLOEXEC));
+  sigset_t other_signals = signals;
+  sigdelset(&other_signals, SIGTSTP);
   while (waitpid(inner_id, &status, WNOHANG) == 0) {
+    pollfd event{pending.get(), POLLIN};
+    poll(&event, 1, pending.is_valid() ? -1 : 100);
+    ForwardPendingStop(inner_id);
     siginfo_t received{};
-    if (sigwaitinfo(&signals, &received) < 0 || received.si_signo == SIGCHLD) continue;
+    const timespec no_wait{};
+    if (sigtimedwait(&other_signals, &received, &no_wait) < 0 || received.si_signo == SIGCHLD) continue;
     sigqueue(inner_id, received.si_signo, {.sival_int = IsFromTerminal(received)});
-    if (received.si_signo == SIGTSTP) StopProcess();
   }
   // An inner process that exits by itself has no descendant left.
   if (WIFSIGNALED(status)) KillDescendants(earlier_children);

@@ -12,6 +12,7 @@
 namespace rowan {
 namespace {
 
+constexpr size_t kMaxDeferredReleaseCount = 16;
 constexpr const char* kCurrentName = "current";
 constexpr const char* kReleaseListName = "releases";
 constexpr uint64_t kFirstCookie = DirectoryReply::kParentOffset + 1;
@@ -143,6 +144,8 @@ Status ReleaseFileSystem::ReplyWithDeferredLink(fuse_req_t request) {
 Task<Result<ReleaseNumber>> ReleaseFileSystem::ResolveDeferredLink() {
   ROWAN_CO_ASSIGN_OR_RETURN(const ReleaseNumber number, co_await client_.ResolveCurrent());
   releases_[number].last_lookup_time = runtime().Now();
+  deferred_releases_.insert(number);
+  if (deferred_releases_.size() > kMaxDeferredReleaseCount) deferred_releases_.erase(deferred_releases_.begin());
   is_resolution_stalled_ = false;
   co_return number;
 }
@@ -183,7 +186,8 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
     Result<Release> release = co_await client_.GetRelease(number, /*is_in_use=*/is_pinned);
     // Neither a job whose release ended during a remount or after the loss of its pin, nor a path walk whose release
     // ended after it had resolved `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
-    const bool was_current = FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr;
+    const bool was_current =
+        FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr || deferred_releases_.contains(number);
     if (release.code() == ErrorCode::kNotFound &&
         (is_pinned || was_current || (!pinned_release && HasJobTag(thread_id, job_tag_)))) {
       co_return MakeError(ErrorCode::kStale);

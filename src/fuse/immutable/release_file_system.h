@@ -88,6 +88,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   std::map<ReleaseNumber, ReleaseUse> releases_;
   std::map<View, int> tree_ranks_;  // Of the volumes of `releases_`.
   bool is_resolution_stalled_ = false;
+  // The latest results of ResolveDeferredLink. A walk may reach them without a node of `current`.
+  std::set<ReleaseNumber> deferred_releases_;
   ProcessPins pins_;
   const uint32_t job_tag_;
   OpenReleaseFinder open_releases_;

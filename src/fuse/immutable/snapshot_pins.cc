@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 500ms;
 constexpr Duration kMinIdleTime = 1s;
+// A read must not depend on a commit, which a fenced gateway cannot make.
+constexpr Duration kMaxPinWait = 1s;
 
 struct RetainedSnapshotUse {
   View view;
@@ -47,9 +49,12 @@ Task<Status> SnapshotPins::AddHandle(uint64_t handle, View view) {
     entry->second.record.Store(RetainedSnapshotUse{view, handle});
     ++pin.handle_count;
   }
-  while (!pin.status) {
+  for (const TimePoint deadline = runtime_.Now() + kMaxPinWait; !pin.status;) {
     pin.handle_added.NotifyAll();
-    co_await pin.status_changed.Wait();
+    if (pin.is_overdue || !co_await WaitUntil(runtime_, pin.status_changed, deadline)) {
+      pin.is_overdue = true;
+      co_return Status();
+    }
   }
   co_return pin.status->code == ErrorCode::kStale ? *pin.status : Status();
 }
@@ -83,6 +88,7 @@ Task<> SnapshotPins::MaintainPin(View view, Pin& pin) {
         LogWarning("cannot pin snapshot {} of volume {}: {}", view.snapshot, view.volume, status);
       }
       pin.status = status;
+      pin.is_overdue = false;
       pin.status_changed.NotifyAll();
     } else if (pin.handle_count == 0 && runtime_.Now() >= pin.last_use_time + kMinIdleTime) {
       pin.status.reset();

@@ -22,8 +22,8 @@ class SnapshotPins {
   void Start(ClientFinder find_client);
   void Stop() { tasks_.Cancel(); }
 
-  // Completes after the first attempt at the pin. kStale if the snapshot is gone; after other errors the attempts
-  // continue in the background. Call RemoveHandle whatever the result is. Both can be repeated.
+  // Completes after the first attempt at the pin, or after a bounded wait. kStale if the snapshot is gone; after other
+  // errors the attempts continue in the background. Call RemoveHandle whatever the result is. Both can be repeated.
   Task<Status> AddHandle(uint64_t handle, View view);
   void RemoveHandle(uint64_t handle);
   bool HasPins(VolumeId volume) const;
@@ -35,6 +35,7 @@ class SnapshotPins {
     TimePoint last_use_time;
     // Of the latest CreatePin. Absent before the first, and from a DeletePin until the next.
     std::optional<Status> status;
+    bool is_overdue = false;  // An open has waited for `status` in vain, so later ones do not wait.
     WaitQueue status_changed;
     WaitQueue handle_added;
   };

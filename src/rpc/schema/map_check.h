@@ -15,7 +15,8 @@ struct MapSummary {
   uint64_t digest = 0;
   // The totals that disagree with the records that they count. It grows with the damage.
   uint64_t defect_count = 0;
-  // Only of a single volume: the first affected paths, each with what it lacks.
+  // Only of a single volume: the first affected paths, each with what it lacks. Also has the files whose data the
+  // source of a mirror had lost, which are no defects.
   std::vector<std::string> damaged_files;
 };
 

@@ -122,6 +122,11 @@ UnfinishedFile DecodeMark(LiveVolume& volume, VolumeTable table, const StoredPai
   return {inode, "", std::move(mark.host_name), mark.cause};
 }
 
+void StopImport(LiveVolume& volume, Cached<Session>& session) {
+  session->is_writer = false;
+  volume.map.cache().Write(session);
+}
+
 }  // namespace
 
 void MarkUnfinished(const OperationContext& context, Inode& file) {
@@ -172,6 +177,7 @@ Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& comma
   }
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(command.inode));
   if (file->value.writers.empty()) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
+  if (file->value.lacks_data) return MakeError(ErrorCode::kConflict, "its data is lost; replace or remove it");
   ++volume.header.version;
   ClearAllMarks(volume, file->value);
   volume.SaveInode(*file);
@@ -211,8 +217,7 @@ void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& m
     if (Cached<Session>& session = LoadSession(volume, mark.session); session.exists()) {
       // An import that began before feature version 4 continues, and keeps its mark.
       if (!SplitImportKey(row.key, mark).second) continue;
-      session->is_writer = false;
-      volume.map.cache().Write(session);
+      StopImport(volume, session);
     }
     volume.store().Delete(row.key);
   }
@@ -351,10 +356,13 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
     for (const StoredPair& row : ListImportRows(volume, operation.path)) {
       const auto other = DecodeStored<ImportMark>(volume.store(), row.value);
       // The session of a killed import lasts for a minute, and its repetition must not wait for that.
-      const bool is_repeated =
-          !mark.source_path.empty() && other.source_path == mark.source_path && other.host_name == mark.host_name;
+      // Release 0.3 names no source, and repeats any of its imports on that host.
+      const bool is_repeated = other.source_path == mark.source_path && other.host_name == mark.host_name;
       const bool is_over = other.session == mark.session || !LoadSession(volume, other.session).exists();
-      if (operation.is_finished ? is_over : is_repeated) volume.store().Delete(row.key);
+      if (!(operation.is_finished ? is_over : is_repeated)) continue;
+      volume.store().Delete(row.key);
+      // An import that has lost its mark must not go on.
+      if (!is_over && !mark.source_path.empty()) StopImport(volume, LoadSession(volume, other.session));
     }
     key += fmt::format("{}{}", kImportKeySeparator, context.session.value());
   }

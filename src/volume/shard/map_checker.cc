@@ -86,11 +86,11 @@ void MapChecker::FinishPass() {
     return;
   }
   summary_.defect_count += unchecked_volumes_.size() + (volume_checker_ ? volume_checker_->CountDefects() : 0);
-  if (only_volume_ && volume_checker_ && summary_.defect_count > 0) {
-    is_naming_files_ = true;
-    is_finished_ = false;
-    cursor_ = prefix_.view();
-  }
+  if (!only_volume_ || !volume_checker_) return;
+  is_naming_files_ = true;
+  if (summary_.defect_count == 0) return FinishPass();
+  is_finished_ = false;
+  cursor_ = prefix_.view();
 }
 
 }  // namespace rowan::volume

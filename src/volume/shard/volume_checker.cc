@@ -62,6 +62,11 @@ void VolumeChecker::AddVersion(const RecordKey& key, Version end_stamp, std::str
     T record = DecodeStored<T>(store_, value.payload);
     VisitTerms(key.inode, record,
                [&](InodeId inode, uint64_t term) { AddTerm(inode, {is_live ? term : 0, weight * term}); });
+    if constexpr (std::is_same_v<T, Inode>) {
+      if (!end_stamp && record.lacks_data && IsLinked(&record) && files_with_lost_data_.size() < kMaxNamedFiles) {
+        files_with_lost_data_.insert(key.inode);
+      }
+    }
     if constexpr (std::is_same_v<T, Chunk>) AddChunk(key, end_stamp, std::move(record));
   };
   add_record(std::type_identity<Chunk>());
@@ -156,6 +161,9 @@ std::vector<std::string> VolumeChecker::ListDamagedFiles() {
   }
   for (const InodeId inode : files_with_unknown_objects_) {
     files.push_back(fmt::format("{:?}, or a snapshot of it, has data that the map does not count", FindPath(inode)));
+  }
+  for (const InodeId inode : files_with_lost_data_) {
+    files.push_back(fmt::format("{:?} lacks data that the mirror's source had lost", FindPath(inode)));
   }
   return files;
 }

@@ -18,7 +18,7 @@ class VolumeChecker {
   void AddRecord(std::string_view key, std::string_view value);
   // Ends the first pass, and returns the number of totals that are wrong.
   uint64_t CountDefects();
-  // Ends the second pass.
+  // Ends the second pass, or the first if that found no defect.
   std::vector<std::string> ListDamagedFiles();
 
  private:
@@ -55,6 +55,7 @@ class VolumeChecker {
   uint64_t history_index_balance_ = 0;
   std::map<VolumeTable, uint64_t> record_counts_;
   std::optional<ChunkVersion> previous_version_;
+  std::set<InodeId> files_with_lost_data_;
 
   // The state of the second pass.
   bool is_naming_files_ = false;

@@ -115,6 +115,19 @@ TEST_F(UnfinishedFilesTest, ImportEndsOnlyItsOwnMarkAndThatOfTheImportThatItRepe
   EXPECT_EQ(Hold(), Status());
 }
 
+TEST_F(UnfinishedFilesTest, RepetitionStopsTheImportWhoseMarkItTakes) {
+  ASSERT_TRUE(Mutate(MarkImport{"/", false, "/source"}).ok());
+  ASSERT_TRUE(Mutate(MarkImport{"/", false, "/source"}, OpenWriter("host-a")).ok());
+  EXPECT_EQ(Mutate(CreateInode{kRootInode, "late", S_IFREG | 0644}).code(), ErrorCode::kReadOnly);
+}
+
+TEST_F(UnfinishedFilesTest, ImportOfAnEarlierReleaseEndsTheMarkOfItsKilledPredecessor) {
+  ASSERT_TRUE(Mutate(MarkImport{"/"}).ok());
+  const SessionId repetition = OpenWriter("host-a");
+  for (const bool is_finished : {false, true}) ASSERT_TRUE(Mutate(MarkImport{"/", is_finished}, repetition).ok());
+  EXPECT_EQ(Hold(), Status());
+}
+
 TEST_F(UnfinishedFilesTest, AcceptingAPathEndsTheMarksOfAllItsImports) {
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}, OpenWriter("host-b")).ok());
