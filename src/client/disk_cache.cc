@@ -14,7 +14,9 @@ namespace rowan {
 namespace {
 
 constexpr char kDirectory[] = "cache";
-constexpr uint32_t kFormatVersion = 1;
+// Both versions have the same layout. Version 1 may hold the zeros that a site's damaged map gave.
+constexpr uint32_t kUnverifiedFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr uint64_t kDefaultCapacityBytes = 10 * kGiB;
 constexpr uint64_t kSegmentCount = 32;
 constexpr uint64_t kMaxSegmentBytes = 2 * kGiB;
@@ -30,8 +32,9 @@ constexpr Duration kErrorDelay = 30s;
 // A site answers far sooner than a disk that takes this long.
 constexpr Duration kReadTimeout = 1s;
 
-std::string FormatSegmentName(uint64_t number) { return fmt::format("{:016x}.v{}", number, kFormatVersion); }
-std::string FormatSegmentPath(uint64_t number) { return fmt::format("{}/{}", kDirectory, FormatSegmentName(number)); }
+std::string FormatSegmentName(uint64_t number, uint32_t format_version) {
+  return fmt::format("{:016x}.v{}", number, format_version);
+}
 
 // Includes the entry's index record and its batch's padding.
 constexpr uint64_t GetEntryCost(size_t length) { return std::max(length + 2 * kPageBytes, kMinEntryCost); }
@@ -56,10 +59,17 @@ Task<> DiskCache::Load() {
   capacity_bytes_ =
       options_.capacity_bytes.value_or(space.ok() ? std::min(kDefaultCapacityBytes, space->total_bytes / 10) : 0);
   segment_bytes_ = std::clamp(capacity_bytes_ / kSegmentCount, GetEntryCost(kMaxEntryBytes), kMaxSegmentBytes);
-  const Result<std::vector<std::string>> names = co_await disk.ListDirectory(kDirectory);
-  for (const std::string& name : names.ok() ? *names : std::vector<std::string>()) {
+  const Result<std::vector<std::string>> listing = co_await disk.ListDirectory(kDirectory);
+  const std::vector<std::string> names = listing.ok() ? *listing : std::vector<std::string>();
+  // A mount that starts without a site does not know the feature version, but an earlier one may have.
+  const bool is_verified = options_.are_site_maps_verified || std::ranges::any_of(names, [](const std::string& name) {
+                             return name.ends_with(fmt::format(".v{}", kFormatVersion));
+                           });
+  format_version_ = is_verified ? kFormatVersion : kUnverifiedFormatVersion;
+  for (const std::string& name : names) {
     uint64_t number = 0;
-    const bool is_known = absl::SimpleHexAtoi(name.substr(0, 16), &number) && name == FormatSegmentName(number);
+    const bool is_known =
+        absl::SimpleHexAtoi(name.substr(0, 16), &number) && name == FormatSegmentName(number, format_version_);
     const Status status =
         is_known ? co_await LoadSegment(number) : MakeError(ErrorCode::kNotSupported, "unknown format version");
     if (status.ok()) continue;
@@ -67,6 +77,10 @@ Task<> DiskCache::Load() {
     std::ignore = co_await disk.Remove(fmt::format("{}/{}", kDirectory, name));
   }
   std::ignore = co_await EvictSegments(0);
+}
+
+std::string DiskCache::FormatSegmentPath(uint64_t number) const {
+  return fmt::format("{}/{}", kDirectory, FormatSegmentName(number, format_version_));
 }
 
 Task<Status> DiskCache::LoadSegment(uint64_t number) {

@@ -42,6 +42,8 @@ struct DiskCacheOptions {
   std::optional<uint64_t> capacity_bytes;
   // Insertions beyond this many unwritten bytes are dropped.
   size_t max_queued_bytes = 64 * kMiB;
+  // From feature version 4 on. The entries that were written without it are then discarded.
+  bool are_site_maps_verified = false;
 };
 
 class DiskCache {
@@ -96,6 +98,7 @@ class DiskCache {
   DiskCache(Runtime& runtime, const DiskCacheOptions& options) : runtime_(runtime), options_(options) {}
 
   Task<> Load();
+  std::string FormatSegmentPath(uint64_t number) const;
   Task<Status> LoadSegment(uint64_t number);
   uint64_t ComputeEntryChecksum(const EntryKey& key, std::string_view data) const;
   // The slices that make up `range`, or none if a part is missing.
@@ -110,6 +113,7 @@ class DiskCache {
 
   Runtime& runtime_;
   const DiskCacheOptions options_;
+  uint32_t format_version_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t segment_bytes_ = 0;
   std::map<uint64_t, Segment> segments_;

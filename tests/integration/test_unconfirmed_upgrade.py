@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
+
 from harness import wait_until
 from mount_support import requires_root
-from test_format_fixture import start_archived_cluster
+from test_format_fixture import FRAME, start_archived_cluster
 
 pytestmark = requires_root
 
@@ -37,3 +39,42 @@ def test_restored_node_has_the_format_version_before_its_first_start(create_clus
         "identity": identity, "identity.copy": identity}
     cluster.start_node("gateway-1")
     cluster.wait_until_healthy()
+
+
+def cache_frame(host):
+    """Reads a file, and returns the data files of the disk cache."""
+    assert (host.path / "current/frames/coded").read_bytes() == FRAME
+    wait_until(lambda: any(FRAME[:4096] in path.read_bytes() for path in host.state_directory.glob("cache/*/data")),
+               "the disk cache has the file")
+    return list(host.state_directory.glob("cache/*/data"))
+
+
+def confirm_upgrade(cluster):
+    cluster.run("cluster", "upgrade")
+    wait_until(lambda: any("staged maps with the shards" in line for line in cluster.read_logs()["site-0"]),
+               "the site has compared its maps")
+
+
+def test_next_mount_discards_what_was_cached_from_unverified_site_maps(create_cluster, fuse):
+    with start_archived_cluster(create_cluster, "format-3") as cluster:
+        host = cluster.mount_release("frames", "--no-prefetch")
+
+        def is_cache_kept_by_remount(intervening_step=lambda: None):
+            paths = cache_frame(host)
+            host.stop()
+            intervening_step()
+            host.start()
+            return any(path.exists() for path in paths)
+
+        assert is_cache_kept_by_remount()
+        assert not is_cache_kept_by_remount(lambda: confirm_upgrade(cluster))
+        assert is_cache_kept_by_remount()
+
+
+@pytest.mark.xfail(reason="core3-4: a running mount keeps what it read from a damaged site map", raises=AssertionError)
+def test_running_mount_discards_what_was_cached_from_unverified_site_maps(create_cluster, fuse):
+    with start_archived_cluster(create_cluster, "format-3") as cluster:
+        paths = cache_frame(cluster.mount_release("frames"))
+        confirm_upgrade(cluster)
+        cluster.run("release", "publish", "frames")
+        assert not any(path.exists() for path in paths)

@@ -8,6 +8,7 @@ namespace rowan {
 
 Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
                                ReleaseMountOptions options, SupervisorLink& supervisor) {
+  options.disk_cache.are_site_maps_verified = sites.feature_version() >= kFeatureVersion4;
   const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, options.disk_cache);
   std::optional<CacheGroup> cache_group;
   if (options.shares_cache) {
