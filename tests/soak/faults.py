@@ -60,7 +60,7 @@ class FaultInjector:
         name = self._choose_node("gateway")
         self._cluster.pause_node(name)
         self._sleep(30)
-        self._cluster.run("gc", check=False)
+        self._cluster.run("gc", "--purge-deleted-snapshots", check=False)
         self._cluster.resume_node(name)
 
     def kill_all_nodes(self) -> None:
@@ -184,7 +184,7 @@ class FaultInjector:
 
     def overlap_faults(self) -> None:
         """Short pauses, kills and partitions follow each other without recovery, during a volume move and `gc`."""
-        commands = [self._start_volume_move(), self._cluster.spawn("gc")]
+        commands = [self._start_volume_move(), self._cluster.spawn("gc", "--purge-deleted-snapshots")]
         paused_pids: set[int] = set()
         nodes = self._cluster.list_nodes()
         for _ in range(OVERLAPPING_FAULT_COUNT):
@@ -315,7 +315,7 @@ class FaultInjector:
         log_step(b"".join(move.communicate(timeout=300)).decode().strip())
 
     def collect_garbage(self) -> None:
-        collection = self._cluster.spawn("gc")
+        collection = self._cluster.spawn("gc", "--purge-deleted-snapshots")
         self.kill_node()
         collection.communicate(timeout=300)
 
