@@ -170,13 +170,23 @@ class ChangePlanner {
     return domains.size();
   }
 
-  // Closes the coded groups that leave no failure domain spare. Returns true while a closed group has members.
+  // Whether the stores would still have room for overwrites if all data had one data fragment less.
+  bool HasRoomForNarrowerLayout(uint32_t data_fragment_count) const {
+    constexpr double kMaxFillTenths = 7.5;
+    const auto get_overhead = [](double count) { return (count + kParityFragmentCount) / count; };
+    return observations_.fill_tenths * get_overhead(data_fragment_count - 1) / get_overhead(data_fragment_count) <=
+           kMaxFillTenths;
+  }
+
+  // Closes the coded groups that need more failure domains than remain, and those that leave none spare if there is
+  // room for that. Returns true while a closed group has members.
   bool CloseWideGroups() {
     const size_t domain_count = CountActiveDomains();
     bool is_closing = false;
     for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
       is_closing |= group->is_closed && !group->stores.empty();
       if (!group->is_coded() || group->is_closed || group->stores.size() < domain_count || !CanChange(id)) continue;
+      if (group->stores.size() == domain_count && !HasRoomForNarrowerLayout(group->data_fragment_count)) continue;
       PlacementGroup& closed = changes_[id] = *group;
       is_closing = closed.is_closed = true;
       ++closed.epoch;
@@ -256,7 +266,10 @@ class ChangePlanner {
       if (node.is_live) capacity_by_domain[node.failure_domain] += GetCapacity(id);
     }
     const uint32_t current_count = GetCurrentDataFragmentCount(topology_);
-    const bool keeps_layout = has_dead_store && current_count + kParityFragmentCount < CountActiveDomains();
+    const size_t member_count = current_count + kParityFragmentCount;
+    const bool keeps_layout = member_count == CountActiveDomains()
+                                  ? current_count > 1 && !HasRoomForNarrowerLayout(current_count)
+                                  : has_dead_store && member_count < CountActiveDomains();
     return std::max(ChooseDataFragmentCount(capacity_by_domain), keeps_layout ? current_count : 1);
   }
 

@@ -39,6 +39,8 @@ struct StoreObservations {
   bool are_stores_stable = true;
   // Those whose disks are full, stalled or failing, so they may never be filled.
   std::set<NodeId> unwritable_stores;
+  // The data of all stores in tenths of the capacity of the active ones, rounded up; 10 unless all of those report.
+  uint32_t fill_tenths = 0;
 
   bool operator==(const StoreObservations&) const = default;
 };

@@ -76,14 +76,21 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
                                 Duration time_since_join) {
   const Topology& topology = replica.state().topology;
   StoreObservations observations{.are_stores_stable = time_since_join >= replica.options().liveness_timeout};
+  uint64_t used_bytes = 0;
+  uint64_t active_capacity_bytes = 0;
+  bool is_fill_known = true;
   for (const auto& [id, node] : topology.nodes) {
     if (node.kind != NodeKind::kStore) continue;
     if (std::min(monitor.GetSilence(id), time_since_outage) >= replica.options().store_replacement_timeout) {
       observations.failed_stores.insert(id);
     }
     const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
+    const bool is_active = node.state == NodeState::kActive;
+    is_fill_known &= !is_active || (heartbeat != nullptr && heartbeat->report.capacity_bytes > 0);
     if (heartbeat == nullptr) continue;
     const NodeReport& report = heartbeat->report;
+    used_bytes += report.used_bytes;
+    if (is_active) active_capacity_bytes += report.capacity_bytes;
     if (report.nominal_capacity_bytes != 0) observations.capacities[id] = report.nominal_capacity_bytes;
     const bool is_opening_log = report.nominal_capacity_bytes == 0 && report.capacity_bytes == 0;
     observations.are_stores_stable &= !is_opening_log;
@@ -97,6 +104,8 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
       }
     }
   }
+  observations.fill_tenths =
+      is_fill_known ? std::min<uint64_t>(used_bytes / (active_capacity_bytes / 10 + 1) + 1, 10) : 10;
   return observations;
 }
 

@@ -37,8 +37,11 @@ class CompactionPacer {
   Duration GetPause(Duration step_duration) const;
   // Puts into the reserve are not delayed. Its second half is left to urgent passes.
   bool MayUseReserve() const;
-  // True if the stores are above kEagerStoreFill and filling up, so writes are about to wait for space.
-  bool IsSpaceRunningOut() const { return store_fill_ >= kEagerStoreFill && growing_report_count_ > 0; }
+  // True if the stores are above kEagerStoreFill and filling up, or too full to grow, so writes are about to wait for
+  // space.
+  bool IsSpaceRunningOut() const { return store_fill_ >= (growing_report_count_ > 0 ? kEagerStoreFill : 0.95); }
+  // Those that the last fills describe.
+  size_t store_count() const { return store_count_; }
   // True if the stores have stayed above kEagerStoreFill for a minute in which compaction kept finding work.
   bool IsBehind(TimePoint now) const;
 

@@ -138,7 +138,15 @@ Task<> Compactor::Run() {
     const Status status = co_await RunPeriodicPass(is_regular);
     if (is_regular) completed_pass_start_time_ = start_time;
     // A write that waits for space asks only its own shard.
-    if (is_regular && pacer_.store_fill() >= kFullStoreFill) std::ignore = co_await collector_.PurgeDeletedSnapshots();
+    // A store that has not reported may be empty.
+    const auto is_active_store = [](const auto& entry) {
+      return entry.second.kind == NodeKind::kStore && entry.second.state == NodeState::kActive;
+    };
+    if (is_regular && pacer_.store_fill() >= kFullStoreFill &&
+        std::cmp_greater_equal(pacer_.store_count(),
+                               std::ranges::count_if(context_.cluster.topology().nodes, is_active_store))) {
+      std::ignore = co_await collector_.PurgeDeletedSnapshots();
+    }
     if (!status.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), status);
     if (is_regular) regular_time = runtime.Now() + options_.compaction_interval;
   }

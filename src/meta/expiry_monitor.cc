@@ -65,13 +65,17 @@ Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
   for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
     const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
     if (!summary.ok() || !summary->has_deleted_snapshots) continue;
-    std::optional<WallTime> time;
-    if (min_age > Duration::zero()) {
-      ROWAN_CO_ASSIGN_OR_RETURN(time, co_await shard_.GetExpiryTime());
-    }
-    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(PurgeDeletedSnapshots{volume, min_age}, time));
+    ROWAN_CO_RETURN_IF_ERROR(co_await PurgeVolumeSnapshots(volume, min_age));
   }
   co_return Status{};
+}
+
+Task<Status> ExpiryMonitor::PurgeVolumeSnapshots(VolumeId volume, Duration min_age) {
+  std::optional<WallTime> time;
+  if (min_age > Duration::zero()) {
+    ROWAN_CO_ASSIGN_OR_RETURN(time, co_await shard_.GetExpiryTime());
+  }
+  co_return (co_await shard_.Propose(PurgeDeletedSnapshots{volume, min_age}, time)).status();
 }
 
 Task<> ExpiryMonitor::PurgeAuditRecords() {

@@ -22,6 +22,7 @@ class ExpiryMonitor {
   // What every open session of `volume` has stopped using.
   FreeUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
   Task<Status> PurgeSnapshots(Duration min_age);
+  Task<Status> PurgeVolumeSnapshots(VolumeId volume, Duration min_age);
 
  private:
   struct SessionState {

@@ -1,0 +1,67 @@
+"""What a shortage of space may and may not make the background work do."""
+
+import contextlib
+import os
+import time
+
+from harness import wait_until
+from test_store_space import create_mounted_cluster, fill_store_disk, move_store_to_tmpfs  # noqa: F401
+from workload import MIB, generate_data, get_status, write_files
+
+# Two regular passes of compaction, which purge deleted snapshots if the stores are full.
+PURGE_DELAY_SECONDS = 25
+
+
+def test_overwrites_work_after_a_shrink_that_leaves_no_room_for_copies(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(5, "100M")
+    write_files(directory, 1, 120 * MIB)
+    cluster.run("node", "drain", "store-4", timeout=300)
+    cluster.run("node", "remove", "store-4", "--yes")
+    with (directory / "file-0").open("r+b", buffering=0) as file:
+        for index in range(120):
+            file.write(generate_data(index, MIB))
+    assert (directory / "file-0").read_bytes() == b"".join(generate_data(index, MIB) for index in range(120))
+
+
+def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(3, "100M")
+    cluster.run("volume", "create", "scratch")
+    scratch = cluster.mount("scratch", "--io-timeout", 10).path
+    cluster.kill_nodes("store-0")
+    files = write_files(directory, 60)
+    with contextlib.suppress(OSError):
+        write_files(scratch, 60)
+    # The shard sees that the stores no longer grow.
+    for _ in range(90):
+        os.utime(directory / "file-0")
+        time.sleep(0.1)
+    full_bytes = get_status(cluster)["used_bytes"]
+    for name in files:
+        os.truncate(directory / name, 64 << 10)
+    wait_until(lambda: get_status(cluster)["used_bytes"] < 0.96 * full_bytes, "garbage is freed", 60)
+
+
+def test_outage_beside_a_full_disk_purges_no_snapshot(create_mounted_cluster, move_store_to_tmpfs):  # noqa: F811
+    cluster, directory = create_mounted_cluster(3, "2G", prepare=move_store_to_tmpfs)
+    files = write_files(directory, 5)
+    cluster.run("snapshot", "create", "files", "monday")
+    for name in files:
+        (directory / name).unlink()
+    cluster.run("snapshot", "delete", "files", "monday")
+    fill_store_disk(cluster)
+    for name in ("store-1", "store-2"):
+        cluster.stop_node(name)
+    time.sleep(PURGE_DELAY_SECONDS + 3)
+    cluster.run("snapshot", "restore", "files", "monday")
+
+
+def test_full_stores_keep_a_deleted_snapshot_without_data_of_its_own(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(3, "100M")
+    cluster.run("volume", "create", "scratch")
+    write_files(directory, 5)
+    cluster.run("snapshot", "create", "files", "monday")
+    cluster.run("snapshot", "delete", "files", "monday")
+    with contextlib.suppress(OSError):
+        write_files(cluster.mount("scratch", "--io-timeout", 10).path, 100)
+    time.sleep(PURGE_DELAY_SECONDS)
+    cluster.run("snapshot", "restore", "files", "monday")
