@@ -62,20 +62,29 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
 }
 
 Task<Result<bool>> GarbageCollector::PurgeDeletedSnapshots() {
-  const auto has_deleted_snapshots = [this](VolumeId volume) {
-    const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
-    return summary.ok() && summary->has_deleted_snapshots;
-  };
+  const auto measure_space = [](ShardState& state) { return state.queries().MeasureSpace(ListVolumeSpaceRequest()); };
   for (Duration min_age = ShardOptions::kDeletedSnapshotLifetime; min_age > Duration::zero();) {
-    if (std::ranges::none_of(shard_.state().queries().ListVolumes(), has_deleted_snapshots)) break;
+    ROWAN_CO_ASSIGN_OR_RETURN(auto spaces, co_await shard_.RunQuery(measure_space));
+    std::erase_if(spaces, [](const auto& entry) {
+      return entry.second.deleted_snapshot_count == 0 || entry.second.snapshot_bytes == 0;
+    });
+    if (spaces.empty()) break;
     min_age = min_age < kMinPurgeAge ? Duration::zero() : min_age / 2;
-    // An age needs the clocks to agree, and the last step does not.
-    if (!(co_await expiry_monitor_.PurgeSnapshots(min_age)).ok()) continue;
+    for (const auto& [volume, space] : spaces) {
+      // An age needs the clocks to agree, and the last step does not.
+      if (!(co_await expiry_monitor_.PurgeVolumeSnapshots(volume, min_age)).ok()) break;
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto remaining_spaces, co_await shard_.RunQuery(measure_space));
+    for (const auto& [volume, space] : spaces) {
+      const auto found = remaining_spaces.find(volume);
+      if (found == remaining_spaces.end() || found->second.deleted_snapshot_count >= space.deleted_snapshot_count)
+        continue;
+      LogWarning(
+          "the stores are full, so the snapshots of volume {} that were deleted over {:.0f} s ago have been purged",
+          volume, ConvertToSeconds(min_age));
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport report, co_await Collect(Duration::zero()));
-    if (report.deleted_bytes == 0 && !report.has_more_work) continue;
-    LogWarning("shard {}: the stores are full, so snapshots that were deleted over {:.0f} s ago have been purged",
-               shard_.group().id(), ConvertToSeconds(min_age));
-    co_return true;
+    if (report.deleted_bytes > 0 || report.has_more_work) co_return true;
   }
   co_return false;
 }

@@ -58,8 +58,11 @@ Task<Result<NodeReport>> GroupServer::CreateReport(bool is_check) {
   if (shard_service_) {
     report.fenced_nodes = shard_service_->ListFencedNodes();
     auditor_->FillReport(report);
-    if (const auto problem = shard_service_->FindMapProblem())
+    // Each heartbeat makes a report.
+    raft_host_.SetLacksRecords(shard_service_->CheckLacksRecords());
+    if (const auto problem = shard_service_->FindMapProblem()) {
       report.AddProblem(problem->severity, problem->description);
+    }
     if (shard_service_->IsCompactionBehind()) {
       report.AddProblem(Severity::kDegraded, fmt::format("compaction of shard {} cannot keep the stores under {:.0f}% "
                                                          "full, so writes are slowed; add a store or free space",

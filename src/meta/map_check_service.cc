@@ -2,7 +2,7 @@
 
 namespace rowan {
 
-MapCheckService::MapCheckService(NodeContext context, Shard& shard) : shard_(shard) {
+MapCheckService::MapCheckService(NodeContext context, Shard& shard) : runtime_(context.runtime), shard_(shard) {
   context.rpc_server.Register(this, &MapCheckService::HandleCheckVolume);
   context.rpc_server.Register(this, &MapCheckService::HandleGetSummary);
   context.rpc_server.Register(this, &MapCheckService::HandleDiscard);
@@ -19,8 +19,15 @@ std::optional<Problem> MapCheckService::FindProblem() {
   // A notice, because `status --check` must pass for the upgrade to go on, which is what repairs the replica.
   return Problem{Severity::kNotice,
                  fmt::format("its replica of shard {} lacks records; after `rowan cluster upgrade` it is rebuilt if "
-                             "another has them, and until then it frees no space and serves no release or mirror",
+                             "another has them, and until then it leads only if no other can",
                              group)};
+}
+
+bool MapCheckService::CheckLacksRecords() {
+  if (!shard_.CheckStorage().ok() || shard_.AreReplicasCompared()) return false;
+  MapChecks& checks = shard_.map_checks();
+  if (!checks.has_shard_check()) checks.StartShardCheck(runtime_.GetRandom() | 1);
+  return checks.defect_count().value_or(0) > 0;
 }
 
 Status MapCheckService::CheckGroup(GroupId group) {

@@ -12,6 +12,9 @@ class MapCheckService {
 
   // For `rowan status`: the defects that the last check of this replica has found.
   std::optional<Problem> FindProblem();
+  // Whether this member should leave the leadership to another until the replicas are compared. Starts the check of a
+  // replica that has had none.
+  bool CheckLacksRecords();
 
  private:
   Task<Result<std::optional<MapSummary>>> HandleCheckVolume(const PeerIdentity& peer, CheckVolumeMapRequest request);
@@ -20,6 +23,7 @@ class MapCheckService {
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadComparedDifferenceRequest request);
   Status CheckGroup(GroupId group);
 
+  Runtime& runtime_;
   Shard& shard_;
 };
 

@@ -24,6 +24,7 @@ class ShardService {
   // For NodeReport::fenced_nodes.
   std::set<NodeId> ListFencedNodes();
   std::optional<Problem> FindMapProblem() { return map_check_service_.FindProblem(); }
+  bool CheckLacksRecords() { return map_check_service_.CheckLacksRecords(); }
   bool IsCompactionBehind() { return IsLeading() && leadership_->compactor.is_behind(); }
 
  private:

@@ -11,7 +11,8 @@ namespace rowan {
 struct HostCondition {
   bool is_space_low = false;
   bool are_reads_stalled = false;
-  bool is_slow = false;         // See SlownessDetector.
+  bool is_slow = false;  // See SlownessDetector.
+  bool lacks_records = false;
   bool is_unreachable = false;  // For most gateways or most sites.
 };
 

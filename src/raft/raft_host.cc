@@ -78,6 +78,8 @@ RaftGroup* RaftHost::FindGroup(GroupId group) {
 
 void RaftHost::SetUnreachable(bool is_unreachable) { state_->context.condition.is_unreachable = is_unreachable; }
 
+void RaftHost::SetLacksRecords(bool lacks_records) { state_->context.condition.lacks_records = lacks_records; }
+
 bool RaftHost::IsSpaceLow() const { return state_->context.condition.is_space_low; }
 
 Task<Result<RaftGroup*>> RaftHost::OpenGroup(GroupConfig config) {

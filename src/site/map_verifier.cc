@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "rpc/schema/map_check.h"
 #include "volume/map/map_balance.h"
+#include "volume/replica/replica_volume.h"
 
 namespace rowan {
 namespace {
@@ -14,14 +15,26 @@ constexpr Duration kScrubPartInterval = 1s;
 
 using PageReader = std::function<Task<Result<DifferencePage>>(ReadDifferenceRequest)>;
 
-Task<Result<uint64_t>> ComputeDigest(ReadDifferenceRequest request, PageReader read_page) {
+struct SnapshotSummary {
   uint64_t digest = 0;
+  uint64_t balance = 0;  // See map_balance.h.
+};
+
+Task<Result<SnapshotSummary>> SummarizeSnapshot(ReadDifferenceRequest request, PageReader read_page) {
+  SnapshotSummary summary;
   do {
     ROWAN_CO_ASSIGN_OR_RETURN(DifferencePage page, co_await read_page(request));
-    for (const auto& [key, value] : page.changes) digest += volume::ComputeRecordDigest(key, value.value_or(""));
+    for (const auto& [key, value] : page.changes) {
+      summary.digest += volume::ComputeRecordDigest(key, value.value_or(""));
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto changes, volume::DecodeChanges(page));
+    for (const volume::DecodedChange& change : changes) {
+      const auto sum_terms = [&](const auto& record) { return volume::SumTerms(change.key.inode, record); };
+      summary.balance += std::visit(sum_terms, change.record);
+    }
     request.cursor = std::move(page.next_cursor);
   } while (!request.cursor.empty());
-  co_return digest;
+  co_return summary;
 }
 
 Task<Result<DifferencePage>> ReadLocalPage(MapStore& maps, ReadDifferenceRequest request) {
@@ -71,7 +84,7 @@ Task<> MapVerifier::CompareAllMaps() {
       if (status.ok()) equal_views.insert(view);
     }
   }
-  if (!equal_views.empty()) LogInfo("the {} staged maps equal the shards'", equal_views.size());
+  if (!equal_views.empty()) LogInfo("compared {} staged maps with the shards'", equal_views.size());
   context_.maps.MarkVerified();
   is_verified_ = true;
 }
@@ -80,12 +93,20 @@ Task<Status> MapVerifier::CompareMap(View view) {
   ClusterView& cluster = context_.node.cluster;
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await cluster.FindVolume(view.volume));
   const ReadDifferenceRequest request{volume.group, view.volume, Version(), view.snapshot};
-  const Result<uint64_t> expected = co_await ComputeDigest(request, std::bind_front(ReadShardPage, std::ref(cluster)));
+  const Result<SnapshotSummary> expected =
+      co_await SummarizeSnapshot(request, std::bind_front(ReadShardPage, std::ref(cluster)));
   if (expected.code() == ErrorCode::kVolumeMoved) cluster.ForgetVolume(view.volume);
   ROWAN_CO_RETURN_IF_ERROR(expected);
-  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t actual,
-                            co_await ComputeDigest(request, std::bind_front(ReadLocalPage, std::ref(context_.maps))));
-  if (actual != *expected) {
+  // This site may have the only whole copy, and could not stage the shard's.
+  if (expected->balance != 0) {
+    LogWarning("the shard lacks records of snapshot {} of volume {:?}; keeping the staged map", view.snapshot,
+               volume.name);
+    co_return {};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const SnapshotSummary actual,
+      co_await SummarizeSnapshot(request, std::bind_front(ReadLocalPage, std::ref(context_.maps))));
+  if (actual.digest != expected->digest) {
     context_.maps.SetError(MakeError(ErrorCode::kCorrupt, "snapshot {} of volume {:?} differs from the shard's",
                                      view.snapshot, volume.name));
   }

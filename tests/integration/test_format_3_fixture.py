@@ -86,7 +86,7 @@ def test_cluster_of_format_version_3_opens_and_upgrades(create_cluster, fuse, na
         check_format_2_content(cluster, frames)
         check_format_3_content(cluster, shots)
         assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 3, "feature_version": 4}
-        wait_until(lambda: any("staged maps equal" in line for line in cluster.read_logs()["site-0"]),
+        wait_until(lambda: any("staged maps with the shards" in line for line in cluster.read_logs()["site-0"]),
                    "the site has compared its maps")
         check_format_2_content(cluster, frames)
         check_format_3_content(cluster, shots)
@@ -95,6 +95,16 @@ def test_cluster_of_format_version_3_opens_and_upgrades(create_cluster, fuse, na
             file.write(FRAME)
         cluster.run("volume", "promote", "demoted")
         (cluster.mount("demoted").path / "added").write_bytes(TEXTURE)
+
+
+@requires_root
+def test_gc_risks_no_deleted_snapshot_before_the_upgrade(create_cluster):
+    with start_archived_cluster(create_cluster, "format-3") as cluster:
+        cluster.run("snapshot", "delete", "shots", "first")
+        assert "may purge its deleted snapshots" in cluster.run("gc", check=False).stderr
+        cluster.run("cluster", "upgrade")
+        cluster.run("gc")
+        cluster.run("snapshot", "restore", "shots", "first")
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ class DamagedMapTest : public ScenarioTest {
   void StartWithFile(FeatureVersion feature_version, size_t site_count = 0) {
     StartCluster({.site_count = site_count, .configure = [&](NodeConfig& config) {
                     config.meta.catalog.initial_feature_version = feature_version;
-                    config.meta.raft.retained_log_bytes = 1;
+                    if (feature_version == kFeatureVersion4) config.meta.raft.retained_log_bytes = 1;
                   }});
     client_ = &MountVolume();
     file_ = CreateWrittenFile(*client_, "texture");
@@ -68,6 +68,13 @@ class DamagedMapTest : public ScenarioTest {
     }
   }
 
+  void ExpectFileAtFirstSite(ReleaseNumber release) {
+    SimulatedClient& host = AddClient({.preferred_server = "site-0", .allows_failover = false});
+    ASSERT_THAT(Run(host.OpenChannel(kVolumeName)), IsOk());
+    ViewReader reader(host.pool(), Run(host.channel().GetRelease(release))->volumes.front().view);
+    EXPECT_THAT(Run(ReadWriteId(reader, file_, kRange)), IsOkAndHolds(1));
+  }
+
   SimulatedClient* client_ = nullptr;
   InodeId file_;
 };
@@ -92,15 +99,40 @@ INSTANTIATE_TEST_SUITE_P(Members, DamagedReplicasTest, testing::Values("meta-0",
 
 TEST_F(DamagedMapTest, NothingIsCollectedOnTheWordOfADamagedLeader) {
   StartWithFile(kFeatureVersion3);
-  const std::string leader = cluster_->FindLeader(volume_.group);
-  DamageReplicas({leader}, volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kObjects));
-  ASSERT_EQ(cluster_->FindLeader(volume_.group), leader);
+  std::vector<std::string> nodes = cluster_->ListNodes(NodeKind::kMeta);
+  const std::string whole_node = nodes.back();
+  nodes.pop_back();
+  DamageReplicas(nodes, volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kObjects));
+  GetHost(whole_node).Pause(/*freezes_clock=*/false);
   cluster_->RunFor(2min);  // Several sweeps of the stores for orphans.
+  ASSERT_NE(cluster_->FindLeader(volume_.group), whole_node);
+  GetHost(whole_node).Resume();
+  cluster_->RunFor(10s);
   Upgrade();
   cluster_->RunFor(1min);
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
   CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
   ExpectFileWithoutEachMember();
+}
+
+TEST_F(DamagedMapTest, DamagedReplicaLeavesTheLeadershipToAWholeOneBeforeTheUpgrade) {
+  StartWithFile(kFeatureVersion3);
+  const std::string leader = cluster_->FindLeader(volume_.group);
+  DamageReplicas({leader}, GetChunkPrefix());
+  EXPECT_NE(cluster_->FindLeader(volume_.group), leader);
+  CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
+  EXPECT_THAT(Read(MountVolume(), file_), IsOkAndHolds(1));
+}
+
+TEST_F(DamagedMapTest, SiteKeepsItsMapIfEveryReplicaIsDamaged) {
+  StartWithFile(kFeatureVersion3, /*site_count=*/1);
+  const ReleaseNumber release = *cluster_->Publish(kVolumeName);
+  cluster_->RunFor(10s);
+  DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  Upgrade();
+  cluster_->RunFor(30s);
+  EXPECT_EQ(cluster_->GetMetric("site_map_resets_total"), 0);
+  ExpectFileAtFirstSite(release);
 }
 
 TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {
@@ -160,10 +192,7 @@ TEST_F(DamagedMapTest, SiteStagesADamagedMapAgainAfterTheUpgrade) {
   cluster_->RunFor(30s);
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-0"), 1);
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-1"), 0);
-  SimulatedClient& host = AddClient({.preferred_server = "site-0", .allows_failover = false});
-  ASSERT_THAT(Run(host.OpenChannel(kVolumeName)), IsOk());
-  ViewReader reader(host.pool(), Run(host.channel().GetRelease(release))->volumes.front().view);
-  EXPECT_THAT(Run(ReadWriteId(reader, file_, kRange)), IsOkAndHolds(1));
+  ExpectFileAtFirstSite(release);
 }
 
 TEST(ReplicaRankingTest, PrefersFewerDefectsThenTheMajorityThenMoreRecords) {
