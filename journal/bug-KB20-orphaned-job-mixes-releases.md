@@ -7,3 +7,4 @@
 - **Fix:** It is in the hard limit, with three more slots in RLIMIT_RSS. A job without a free slot does not start.
 - **Cost:** A job cannot raise these limits. Setting the hard limit, as `sudo` may, still removes the tag.
 - **Test:** `test_orphaned_job_keeps_its_tag`, `test_job_that_cannot_be_tagged_does_not_start`.
+- **Expected failure:** `test_orphaned_job_that_sets_its_hard_lock_limit_keeps_its_tag`.

@@ -7,3 +7,5 @@
   A timeout was rejected: opened releases must stay readable without a catalog.
 - **Cost:** An expired certificate of the node, or of most catalog members, has the same effect.
 - **Test:** `test_revoked_server_stops_serving_hosts`.
+- **Expected failure:** `test_revoked_site_in_a_partition_stops_serving_a_revoked_host`. A server that cannot reach the
+  catalog learns of no revocation, and serves on.

@@ -7,3 +7,4 @@
   disk flush to every write. So a killed client can still accept a backup that was taken in its last second.
 - **Cost:** Up to two small flushes per second on a client whose volume changes.
 - **Test:** `test_killed_nbd_server_keeps_its_floor`.
+- **Expected failure:** `test_killed_nbd_server_refuses_a_backup_of_its_last_second`, which is a race.

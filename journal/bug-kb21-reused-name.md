@@ -8,3 +8,4 @@
   gateway that is cut off from the catalog still confirms the old name.
 - **Cost:** That restore takes 1.25 s longer.
 - **Test:** `test_reused_name_leads_to_the_new_volume`.
+- **Expected failure:** `test_reused_name_does_not_lead_to_the_old_volume_without_a_catalog`.

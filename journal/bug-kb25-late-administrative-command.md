@@ -12,3 +12,5 @@
 - **Cost:** One round trip for the first such request of a link.
 - **Test:** `StrictDeadlineTest`, `DeletionNamesTheVolumeThatWasChecked`. The random fault test again requires empty
   stores after one deletion.
+- **Expected failure:** `test_grant_of_a_killed_command_does_not_follow_a_revocation` shows the first window. It is a
+  race, and needs `nft`. The second window has no test.

@@ -11,3 +11,5 @@
   needs a flush before each acknowledgement.
 - **Cost:** With one meta server down, another restarted and any gateway down, the shard waits for an operator.
 - **Test:** `test_old_meta_disk_waits_for_the_gateway_of_the_last_commit`
+- **Expected failure:** `test_old_meta_disk_loses_no_write_after_the_removal_of_its_gateway` reads the old content after
+  `node remove` of that gateway. The restart within 100 ms has no test.

@@ -8,3 +8,5 @@
   pass does not finish stays with the release; freeing it would need forwards of ranges.
 - **Cost:** A deleted snapshot may not be restorable after the stores were full. Such a publish takes up to 2 s longer.
 - **Test:** `test_full_stores_purge_deleted_snapshots`, `test_release_does_not_keep_the_garbage_that_preceded_it`
+- **Expected failure:** `test_release_does_not_keep_garbage_if_compaction_was_delayed`, in which a store is down during
+  the publish.

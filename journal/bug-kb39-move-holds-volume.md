@@ -9,3 +9,5 @@
   does one that is down when the frozen source changes its leader.
 - **Cost:** One more commit in each cutover.
 - **Test:** `test_volume_serves_if_the_target_of_its_move_fails_before_the_activation`
+- **Expected failure:** `test_volume_serves_if_its_move_loses_the_target_and_the_source_leader`, which is a race. A
+  failure between the two pages has no test.

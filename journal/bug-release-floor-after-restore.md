@@ -9,3 +9,4 @@
 - **Cost:** It needs feature version 4. A host that is away until the reused number has been retired accepts the
   cluster, with a newer release.
 - **Test:** `test_release_mount_refuses_restored_cluster_that_has_reused_its_floor`.
+- **Expected failure:** `test_release_mount_refuses_restored_cluster_that_has_retired_its_floor`.

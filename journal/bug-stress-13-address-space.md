@@ -16,3 +16,6 @@ In 2 of over 120 runs of the original case with this fix, it had no result at it
 average was above 100. In the second, the mount had logged nothing and used 441 MB of address space. No run with diagnostics repeated it.
 
 **Tests.** `test_small_requests_need_little_address_space`, `test_crash_handler_ends_without_address_space`.
+
+**Expected failure.** `test_mount_survives_many_writes_under_a_resource_limit`: 200 writes of 256 KiB end the serving
+process, with SIGABRT under a limit on address space and with SIGXFSZ under one on file size.

@@ -9,4 +9,4 @@ evicted another.
 
 **Fix.** `InodeWatcher` has replaced those polls.
 
-**Test.** The original case, with 75,000 files, passes. The repository has no test of that size.
+**Test.** `test_mount_with_many_open_files_becomes_idle`, with 30,000 files. The original case, with 75,000, passes too.
