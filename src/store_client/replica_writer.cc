@@ -27,6 +27,11 @@ Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_bloc
   for (Epoch tried_epoch;;) {
     const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), object.placement.group());
     if (group != nullptr && group->epoch != tried_epoch) {
+      // The group may have been closed and emptied since the object's id was reserved. A retry chooses another group.
+      if (group->stores.empty()) {
+        co_return MakeError(ErrorCode::kUnavailable, "placement group {} is closed and has no members",
+                            object.placement.group());
+      }
       tried_epoch = group->epoch;
       const auto attempt = std::make_shared<Attempt>();
       attempt->deadline = deadline;

@@ -232,6 +232,26 @@ TEST_P(CodedGroupTest, DeletionAfterARefusedPutLeavesNoFragment) {
   }
 }
 
+// A host's upload reservation, or a gateway's choice of a group, can outlast the members of a closed group.
+TEST_P(CodedGroupTest, PutIntoAnEmptiedGroupFailsWithARetryableError) {
+  StartCluster();
+  const Result<PlacementChoice> choice = client_->ChoosePlacement(kObjectBytes, Coding::kRequired);
+  ASSERT_TRUE(choice.ok());
+  const ObjectId object = MakeObjectId(1, choice->placement.value());
+  PlacementGroup& group = topology_.placement_groups[object.placement.group().value() - 1];
+  group.is_closed = true;
+  ++group.epoch;
+  group.stores.clear();
+  ++topology_.version;
+  simulator_.RunFor(5s);
+  EXPECT_EQ(simulator_.Run(client_->PutObject(object, MakeObjectData(object, kObjectBytes))).code,
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(simulator_.Run(client_->PutUploadedObject({object, 0, kObjectBytes}, "host")).code,
+            ErrorCode::kUnavailable);
+  PutObjects(1, kObjectBytes);
+  ExpectAllReadable();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CodedGroupTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
