@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import socket
 import tomllib
@@ -10,8 +11,7 @@ import pytest
 
 from harness import CommandError, wait_until
 from runbook import Runbook
-from workload import (MIB, TIMEOUT, WAIT_FOREVER, clear_caches, generate_data, get_status, restart_nodes,
-                      wait_until_consistent)
+from workload import MIB, TIMEOUT, WAIT_FOREVER, clear_caches, generate_data, get_status, wait_until_consistent
 
 CONTENT = generate_data("frame", MIB)
 
@@ -38,8 +38,8 @@ def damage_all_copies(cluster, marker):
     for path in cluster.directory.glob("nodes/store-*/data/objects/segments/*"):
         # A store may recycle an empty segment meanwhile.
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-            if (offset := file.read().find(marker)) >= 0:
-                file.seek(offset)
+            for match in re.finditer(re.escape(marker), file.read()):
+                file.seek(match.start())
                 file.write(bytes(len(marker)))
 
 
@@ -231,10 +231,14 @@ def test_mirror_resumes_after_damaged_files_are_repaired(create_small_cluster):
         import_file(cluster, f"shots:/{name}", content)
     cluster.run("snapshot", "create", "shots", "damaged")
     wait_until_consistent(cluster)
-    # A running store would write the last block of an active segment again, from memory.
-    restart_nodes(cluster, *cluster.list_nodes("store"))
+    # A running store would write the last block of an active segment again, from memory. A starting store would skip
+    # the damaged record in its replay, and fetch the object from a peer whose copy is still intact.
+    stores = cluster.list_nodes("store")
+    cluster.kill_nodes(*stores)
     for content in contents.values():
         damage_all_copies(cluster, content)
+    for name in stores:
+        cluster.start_node(name)
     clear_caches(cluster)
     assert "`rowan fsck shots`" in cluster.run(*mirror_arguments, check=False, timeout=TIMEOUT).stderr
     copy = standby.mount("shots").path
