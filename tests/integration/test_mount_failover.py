@@ -161,7 +161,6 @@ for index in itertools.count():
     def get_causes():
         return {entry["path"][1:]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", "shots")}
 
-    os.utime(directory)  # A later mutation settles the abandoned ones.
     wait_until(lambda: "open" not in get_causes().values(), "no file is open")
     existing_names = set(os.listdir(directory))
     assert existing_names - opened_names <= set(get_causes()) <= existing_names - closed_names

@@ -73,12 +73,15 @@ struct PlacementModel {
         RC_ASSERT(next.epoch == previous.epoch + 1 && next.previous_stores == previous.stores);
         RC_ASSERT(std::ranges::count_if(next.stores, [&](NodeId store) { return IsNew(next, store); }) == 1);
         size_t live_count = 0;
+        bool is_replaced_member_live = false;
         for (size_t index = 0; index < next.stores.size(); ++index) {
           const NodeId store = next.stores[index];
           RC_ASSERT((IsNew(next, store) ? topology.nodes.at(store).is_live : store == previous.stores[index]));
           live_count += topology.nodes.at(store).is_live ? 1 : 0;
+          if (IsNew(next, store)) is_replaced_member_live = topology.nodes.at(previous.stores[index]).is_live;
         }
-        RC_ASSERT(live_count > next.data_fragment_count);
+        // Only the replacement of a dead member may start with fewer than 3 live copies.
+        RC_ASSERT(live_count > (is_replaced_member_live ? min_source_count : next.data_fragment_count));
       }
       observations.filled_stores.erase(id);
     }
