@@ -458,9 +458,13 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
   } while (drained.code() == ErrorCode::kBusy);
   EXPECT_THAT(drained, IsOk());
   while (!co_await IsDrained(name)) co_await cluster_.runtime().Sleep(500ms);
-  // Likewise, a removal is refused while a group of the cell has no leader.
+  // Concurrent faults may cost a group of the cell its leader or voters. Any other refusal of a drained node is a bug.
+  const auto lacks_leader_or_voters = [](const Status& status) {
+    return status.code == ErrorCode::kBusy && (status.message.find("has no leader") != std::string::npos ||
+                                               status.message.find("would be running") != std::string::npos);
+  };
   Status removed;
-  while ((removed = co_await cluster_.RemoveNode(name)).code == ErrorCode::kBusy) {
+  while (lacks_leader_or_voters(removed = co_await cluster_.RemoveNode(name))) {
     co_await cluster_.runtime().Sleep(500ms);
   }
   EXPECT_THAT(removed, IsOk());
