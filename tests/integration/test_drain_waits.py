@@ -1,7 +1,10 @@
 """A call that waits for a publish must not block the writers for which that publish waits."""
 
+import collections
+import errno
 import os
 import select
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -112,3 +115,33 @@ def test_smb_client_closes_a_file_while_its_deletion_waits(assets_cluster):
             assets_cluster.run("release", "cancel", "assets", check=False)
             publisher.wait(60)
     assert has_reply
+
+
+def test_losers_of_a_deferred_rename_get_enoent(assets_cluster):
+    host_count, job_count, round_count = 6, 60, 3
+    roots = [assets_cluster.mount("assets").path for _ in range(host_count)]
+    barrier = threading.Barrier(host_count * job_count)
+
+    def claim_job(directory):
+        barrier.wait()
+        try:
+            os.rename(directory / "queued", directory / "running")
+        except OSError as error:
+            return error.errno
+        return 0
+
+    for round_index in range(round_count):
+        names = [f"{round_index}-{index}" for index in range(job_count)]
+        for name in names:
+            (roots[0] / name).mkdir()
+            (roots[0] / name / "queued").touch()
+        with ThreadPoolExecutor(barrier.parties) as executor:
+            # The delays only make the race likely: every order has the same results.
+            with open(roots[0] / "frame", "w"):
+                publisher = assets_cluster.spawn("release", "publish", "assets")
+                time.sleep(0.4)
+                claims = [executor.submit(claim_job, root / name) for name in names for root in roots]
+                time.sleep(1.1)
+            results = collections.Counter(claim.result(60) for claim in claims)
+        assert publisher.wait(60) == 0
+        assert results == {0: job_count, errno.ENOENT: job_count * (host_count - 1)}

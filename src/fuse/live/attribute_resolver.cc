@@ -81,7 +81,8 @@ Task<Result<Attributes>> AttributeResolver::AnswerLookup(Caller& caller, LookupQ
   thread.is_last_refused = false;
   if (will_repeat) thread.repetition_deadline = runtime_.Now() + kRepetitionTimeout;
   if (HasSameInode(thread.previous_lookup.answer, found) && co_await IsRenameRace(thread_id)) {
-    co_return MakeError(ErrorCode::kStale);
+    // ESTALE would reach the program. With an absent target the kernel sends the RENAME, and the volume decides.
+    co_return MakeError(GetThread(thread_id).is_repeated_call ? ErrorCode::kNotFound : ErrorCode::kStale);
   }
   co_return found;
 }

@@ -33,6 +33,8 @@ class AttributeResolver {
   // It also checks the caller's permissions.
   Task<Result<Attributes>> AnswerOpen(Caller& caller, InodeId inode, int flags);
 
+  // Call it before a request of a call that the kernel will not repeat again.
+  void RecordRepeatedCall(pid_t thread_id) { GetThread(thread_id).is_repeated_call = true; }
   // For a request that cannot come between two that belong together.
   void ForgetThread(pid_t thread_id) { threads_.Erase(thread_id); }
   // Call it before the reply, with which the kernel caches the operation's new names.
@@ -52,6 +54,7 @@ class AttributeResolver {
     TimePoint repetition_deadline = TimePoint::min();  // Until then, the kernel is certain to repeat `last_lookup`.
     int refusal_count = 0;                             // Of `last_lookup`.
     bool is_last_refused = false;
+    bool is_repeated_call = false;
   };
 
   // The last lookup of an inode by a caller without a thread id.

@@ -13,6 +13,7 @@ constexpr Duration kCreationHoldTimeout = 30ms;
 constexpr Duration kNameChangeHoldTimeout = 600ms;
 // A successor does not know which calls are being repeated, and a second ESTALE would reach the program.
 constexpr Duration kResumptionDelay = 60s;
+constexpr Duration kPathWalkTimeout = 5s;
 // smbd polls each second, for a minute.
 constexpr Duration kMaxPollInterval = 5s;
 constexpr Duration kMaxPollDuration = 45s;
@@ -91,11 +92,19 @@ bool DeferredCalls::ShouldWait(pid_t thread_id, const VolumeClient& client) {
   return call != nullptr && call->volume == client.volume().id && !std::exchange(call->has_waited, true);
 }
 
+bool DeferredCalls::IsRepeating(pid_t thread_id, const VolumeClient& client) {
+  const RepeatedCall* call = repeated_calls_.Find(thread_id);
+  return call != nullptr && call->volume == client.volume().id && connection_.runtime().Now() < call->walk_deadline;
+}
+
 // After a signal the call waits in its mutation, where the signal has its usual effect.
 Task<Status> DeferredCalls::WaitAndRepeat(fuse_req_t request, VolumeClient& client) {
   bool is_deferring = true;
   while (is_deferring && fuse_req_interrupted(request) == 0) {
     is_deferring = co_await IsDeferring(client, kNameChangeHoldTimeout);
+  }
+  if (RepeatedCall* call = repeated_calls_.Find(fuse_req_ctx(request)->pid)) {
+    call->walk_deadline = connection_.runtime().Now() + kPathWalkTimeout;
   }
   connection_.DispatchAgain(request);
   co_return Status{};

@@ -26,11 +26,14 @@ class DeferredCalls {
   // Whether the query of `thread_id` begins a second path walk. It must then run WaitAndRepeat instead of its handler.
   bool ShouldWait(pid_t thread_id, const VolumeClient& client);
   Task<Status> WaitAndRepeat(fuse_req_t request, VolumeClient& client);
+  // Whether `thread_id` may be in a second path walk. The end of one that fails is not reported, so it times out.
+  bool IsRepeating(pid_t thread_id, const VolumeClient& client);
 
  private:
   struct RepeatedCall {
     VolumeId volume;
     bool has_waited = false;
+    TimePoint walk_deadline = TimePoint::min();
   };
   struct PolledOpen {
     TimePoint first_time;

@@ -171,6 +171,9 @@ FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node,
                              deferred_calls_.WaitAndRepeat(request, client));
     return nullptr;
   }
+  if (const pid_t thread_id = fuse_req_ctx(request)->pid; deferred_calls_.IsRepeating(thread_id, client)) {
+    volume->attachment.file_system->resolver_.RecordRepeatedCall(thread_id);
+  }
   node = volume->GetNodeMap().GetInode(node).value();
   return volume->attachment.file_system.get();
 }
