@@ -10,8 +10,7 @@
   Marking every failing exit or every hidden writer was rejected, because `grep > file` and all programs beside a
   container would block publishes. Open: a handler that closes the file, a crashed SMB application (its CLOSE has only a
   flag and a file id), and a hidden writer whose signal dumps core send exactly what a finished program sends.
-- **Cost:** a whole file is marked if its writer has a SIGTERM handler and fails with the file open, or is hidden and
-  gets a signal during `close`. An empty log is marked if a child that inherited it is killed. A hidden close of a
-  changed file takes 10 ms more.
+- **Cost:** some whole files are marked; the entries of copy3-3 and copy3-4 narrow these rules, and list what remains.
+  A hidden close of a changed file takes 10 ms more.
 - **Test:** the tests of killed children, signal handlers and hidden writers in
   `tests/integration/test_interrupted_writers.py`. The open cases are expected failures there and in `test_samba.py`.

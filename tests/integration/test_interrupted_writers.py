@@ -188,6 +188,51 @@ def test_killed_child_marks_a_file_that_stays_empty(assets_cluster):
     check_causes(assets_cluster, {"/truncated": "writer-killed", "/created": "writer-killed"})
 
 
+POOL_SCRIPT = """import multiprocessing
+with multiprocessing.get_context("spawn").Pool(2) as pool: pool.map(abs, [1])"""
+# The helper has been executed before the signal is sent.
+HELPER_COMMAND = "sleep 600 & until grep -qx sleep /proc/$!/comm; do :; done"
+
+
+def test_jobs_that_end_their_helpers_or_fail_leave_no_mark(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    for command in ("(flock 9; timeout 0.2 sleep 600; true) 9> lock",
+                    f"(flock 9; {HELPER_COMMAND}; kill -KILL $!; wait; exit 1) 9> lock-of-failed-job",
+                    f"bash -c '{HELPER_COMMAND}; kill $!; wait' > output",
+                    f"bash -c '{HELPER_COMMAND}; kill $!' > output-of-orphan",
+                    f"bash -c '{HELPER_COMMAND}; kill -KILL $!' 2> errors",
+                    f"bash -c '{HELPER_COMMAND}; disown; kill -KILL $!; while [ -e /proc/$! ]; do :; done' &> merged",
+                    f"{sys.executable} -c '{POOL_SCRIPT}' 2> pool-errors",
+                    "bash -c 'trap : EXIT; echo failed; exit 1' > failure"):
+        subprocess.run(["bash", "-c", command + "; true"], cwd=root, timeout=60, check=True)
+    with open(root / "errors-of-child", "w") as file:
+        subprocess.run(["bash", "-c", HELPER_COMMAND + "; kill -KILL $!"], stderr=file, timeout=60, check=True)
+    check_causes(assets_cluster, {})
+
+
+def test_empty_output_of_a_job_that_times_out_is_marked(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    run("bash", "-c", f"bash -c '{HELPER_COMMAND}; kill $!; wait; exit 124' > frame 2> errors; true", cwd=root)
+    check_causes(assets_cluster, {"/frame": "writer-killed"})
+
+
+@pytest.mark.xfail(reason="copy3-4: a helper that SIGKILL ends looks like the writer of the job's empty output",
+                   raises=AssertionError)
+def test_job_that_kills_a_helper_leaves_no_mark_on_its_empty_output(assets_cluster):
+    run("bash", "-c", f"bash -c '{HELPER_COMMAND}; kill -KILL $!; wait' > log", cwd=assets_cluster.mount("assets").path)
+    check_causes(assets_cluster, {})
+
+
+def test_process_that_is_killed_after_a_truncation_by_path_leaves_no_mark(assets_cluster):
+    path = assets_cluster.mount("assets").path / "log"
+    with open(path, "ab", buffering=0) as file:
+        file.write(b"old")
+        script = "import os, signal, sys; os.truncate(sys.argv[1], 0); " + KILL_STATEMENT
+        subprocess.run([sys.executable, "-c", script, path], timeout=60)
+        file.write(b"new")
+    check_causes(assets_cluster, {})
+
+
 def make_handler_script(handler):
     return f"""signal.signal(signal.SIGTERM, lambda *_: {handler})
 os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)"""
@@ -195,10 +240,18 @@ os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(
 
 def test_writer_that_exits_from_a_signal_handler_marks_its_file(assets_cluster):
     root = assets_cluster.mount("assets").path
-    for code in (1, 143):
-        run_writer(root / str(code), make_handler_script(f"os._exit({code})"))
+    run_writer(root / "143", make_handler_script("os._exit(143)"))
+    # The C function runs as the handler itself, and exits with the number of the signal.
+    run_writer(root / "15", """libc = ctypes.CDLL(None); libc.signal(signal.SIGTERM, libc._exit)
+os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)""")
     run_writer(root / "whole", "signal.signal(signal.SIGTERM, print); os.write(descriptor, b'all'); os._exit(0)")
-    check_causes(assets_cluster, {"/1": "writer-killed", "/143": "writer-killed"})
+    check_causes(assets_cluster, {"/15": "writer-killed", "/143": "writer-killed"})
+
+
+@pytest.mark.xfail(reason="KB16: an exit after the handler has returned looks like any failure", raises=AssertionError)
+def test_writer_that_exits_with_1_after_a_signal_marks_its_file(assets_cluster):
+    run_writer(assets_cluster.mount("assets").path / "half", make_handler_script("os._exit(1)"))
+    check_causes(assets_cluster, {"/half": "writer-killed"})
 
 
 @pytest.mark.xfail(reason="KB16: a handler that closes the file looks like a finished program", raises=AssertionError)
@@ -219,11 +272,9 @@ def test_killed_writer_that_the_mount_may_not_trace_marks_its_file(assets_cluste
     check_causes(assets_cluster, {"/killed": "writer-killed"})
 
 
-@requires_root
-@pytest.mark.parametrize("ending", [KILL_STATEMENT, pytest.param("os.abort()", marks=pytest.mark.xfail(
-    reason="KB16: a signal that dumps core is not pending during the exit", raises=AssertionError))],
-    ids=["SIGKILL", "SIGABRT"])
-def test_killed_writer_outside_the_pid_namespace_marks_its_file(assets_cluster, ending):
+@pytest.fixture
+def namespaced_root(assets_cluster):
+    """The mount point of a mount that runs in its own PID namespace."""
     root = assets_cluster.root / "namespaced.mount"
     root.mkdir()
     options = ["--foreground", "--config", assets_cluster.config, "--state-directory", root.with_suffix(".state")]
@@ -231,14 +282,47 @@ def test_killed_writer_outside_the_pid_namespace_marks_its_file(assets_cluster, 
                            *options]) as mount:
         try:
             wait_until(lambda: os.path.ismount(root), f"{root} is mounted")
-            # The mount waits only briefly for the dying writer to run.
-            command_prefix = ("nice", "-n", "-20", "prlimit", "--core=0")
-            for name, statement in (("killed", ending), ("exited", ""), ("closed", "os.close(descriptor)")):
-                run_writer(root / name, "os.write(descriptor, b'x'); " + statement, *command_prefix)
-            check_causes(assets_cluster, {"/killed": "writer-killed"})
+            yield root
         finally:
             subprocess.run(["fusermount3", "-uzq", root], check=False)
             mount.kill()
+
+
+@requires_root
+@pytest.mark.parametrize("ending", [KILL_STATEMENT, pytest.param("os.abort()", marks=pytest.mark.xfail(
+    reason="KB16: a signal that dumps core is not pending during the exit", raises=AssertionError))],
+    ids=["SIGKILL", "SIGABRT"])
+def test_killed_writer_outside_the_pid_namespace_marks_its_file(assets_cluster, namespaced_root, ending):
+    # The mount waits only briefly for the dying writer to run.
+    command_prefix = ("nice", "-n", "-20", "prlimit", "--core=0")
+    for name, statement in (("killed", ending), ("exited", ""), ("closed", "os.close(descriptor)")):
+        run_writer(namespaced_root / name, "os.write(descriptor, b'x'); " + statement, *command_prefix)
+    check_causes(assets_cluster, {"/killed": "writer-killed"})
+
+
+@requires_root
+def test_killed_helper_outside_the_pid_namespace_leaves_no_mark(assets_cluster, namespaced_root):
+    run("bash", "-c", f"exec > log 2> errors; {HELPER_COMMAND}; echo started; kill $!; wait; echo done",
+        cwd=namespaced_root)
+    check_causes(assets_cluster, {})
+
+
+@requires_root
+def test_later_request_refutes_a_signal_during_a_close_outside_the_pid_namespace(assets_cluster, namespaced_root):
+    # The signal arrives while the mount waits for one, before the first write to the file.
+    run_writer(namespaced_root / "whole", """signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.004, 0.004); os.close(os.dup(descriptor))
+os.write(descriptor, b'all'); os.close(descriptor); signal.setitimer(signal.ITIMER_REAL, 0)""")
+    check_causes(assets_cluster, {})
+
+
+@requires_root
+@pytest.mark.xfail(reason="copy3-3: a handled signal during the last close looks like a kill", raises=AssertionError,
+                   strict=False)
+def test_signal_during_the_last_close_outside_the_pid_namespace_leaves_no_mark(assets_cluster, namespaced_root):
+    run_writer(namespaced_root / "whole", """signal.signal(signal.SIGALRM, lambda *_: None)
+os.write(descriptor, b'all'); signal.setitimer(signal.ITIMER_REAL, 0.004); os.close(descriptor)""")
+    check_causes(assets_cluster, {})
 
 
 def test_publish_stops_a_writer_that_reopens_its_file_at_once(assets_cluster):

@@ -49,7 +49,8 @@ class SimulatedCallers final : public CallerInspector {
   bool IsWaitingForPage(pid_t) override { return false; }
   uint64_t FindSignals(pid_t) override { return 0; }
   bool IsBeingKilled(pid_t) override { return false; }
-  bool IsRoutineKill(pid_t) override { return false; }
+  ExitKind FindExitKind(pid_t) override { return ExitKind::kOther; }
+  Task<bool> IsStandardError(pid_t, uint64_t) override { co_return false; }
   std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t) override { return nullptr; }
   bool HasExited(pid_t) override { return false; }
   pid_t FindProcess(pid_t id) override { return id; }

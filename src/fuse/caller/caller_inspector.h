@@ -46,6 +46,13 @@ struct EntryName {
   InodeId directory_inode;  // Set if the name may be that of a working directory.
 };
 
+enum class ExitKind : uint8_t {
+  kOther,  // Also for a running thread, and for the usual end of a pipeline's stage or of a pool's forked worker.
+  kSuccessful,
+  kTerminated,  // By SIGTERM.
+  kKilled,
+};
+
 class ProcessMonitor {
  public:
   virtual ~ProcessMonitor() = default;
@@ -78,10 +85,11 @@ class CallerInspector {
   virtual bool IsWaitingForPage(pid_t thread_id) = 0;
   // Those that are pending and not blocked. Bit N - 1 is signal N.
   virtual uint64_t FindSignals(pid_t thread_id) = 0;
-  // Whether it is exiting because of a signal, or with a status that a signal handler may have chosen.
+  // Whether it is exiting because of a signal, from a handler of SIGTERM, or with 128 plus a signal's number.
   virtual bool IsBeingKilled(pid_t thread_id) = 0;
-  // For a thread that IsBeingKilled: whether that is the usual end of a pipeline's stage or of a pool's forked worker.
-  virtual bool IsRoutineKill(pid_t thread_id) = 0;
+  virtual ExitKind FindExitKind(pid_t thread_id) = 0;
+  // Whether the file `node` is its descriptor 2, or its parent's if it has no descriptors left.
+  virtual Task<bool> IsStandardError(pid_t thread_id, uint64_t node) = 0;
   virtual bool HasExited(pid_t thread_id) = 0;
 
   // Its process, whose id is 0 if it is unknown.

@@ -14,6 +14,7 @@
 namespace rowan {
 namespace {
 
+constexpr size_t kParentField = 4;
 constexpr size_t kFlagsField = 9;
 constexpr size_t kExitStatusField = 52;
 constexpr uint64_t kForkedWithoutExecFlag = 0x40;  // PF_FORKNOEXEC.
@@ -45,9 +46,31 @@ int GetTerminationSignal(int status) {
   return signal_number > 0 && signal_number < NSIG ? signal_number : 0;
 }
 
-bool HasSigtermHandler(pid_t thread_id) {
-  const std::vector<uint64_t> masks = ParseStatusField(ReadProcessFile(thread_id, "status"), "SigCgt", 16);
-  return !masks.empty() && (masks.front() & (uint64_t{1} << (SIGTERM - 1))) != 0;
+// Reading `stat` takes a lock that execve holds while it waits for a FLUSH. A thread that has no address space is
+// exiting, so its process is not in that part of execve.
+bool IsExiting(pid_t thread_id) { return ReadProcessFile(thread_id, "statm").starts_with("0 "); }
+
+// The kernel blocks a signal while its handler runs. A thread that blocks all signals proves nothing.
+bool IsInSigtermHandler(pid_t thread_id) {
+  constexpr uint64_t kSigtermMask = uint64_t{1} << (SIGTERM - 1);
+  const std::string status = ReadProcessFile(thread_id, "status");
+  const std::vector<uint64_t> handled = ParseStatusField(status, "SigCgt", 16);
+  return !handled.empty() && (handled.front() & kSigtermMask) != 0 &&
+         ParseStatusField(status, "SigBlk", 16) == std::vector{kSigtermMask};
+}
+
+// Inode numbers repeat among file systems, and `stat` would send a request to this mount.
+bool IsFuseMount(pid_t thread_id, uint64_t mount_id) {
+  const std::string mounts = "\n" + ReadProcessFile(thread_id, "mountinfo");
+  const size_t type_offset = mounts.find(" - ", mounts.find(fmt::format("\n{} ", mount_id)));
+  return type_offset != std::string::npos && std::string_view(mounts).substr(type_offset).starts_with(" - fuse");
+}
+
+bool HasStandardError(pid_t thread_id, uint64_t node) {
+  const std::string text = ReadProcessFile(thread_id, "fdinfo/2");
+  const std::vector<uint64_t> mount_ids = ParseStatusField(text, "mnt_id", 10);
+  return ParseStatusField(text, "ino", 10) == std::vector{node} && !mount_ids.empty() &&
+         IsFuseMount(thread_id, mount_ids.front());
 }
 
 // Without the ptrace permission, /proc shows every exit status as 0.
@@ -81,22 +104,31 @@ class PidfdMonitor final : public ProcessMonitor {
 
 // do_exit sets the exit status, then drops the address space, and then closes the files.
 bool ProcInspector::IsBeingKilled(pid_t thread_id) {
-  // Reading `stat` takes a lock that execve holds while it waits for a FLUSH. A thread that has no address space is
-  // exiting, so its process is not in that part of execve.
-  if (!ReadProcessFile(thread_id, "statm").starts_with("0 ")) return false;
-  // No trace remains of a signal that has been handled, so any failure of a program with a handler may be due to one.
+  if (!IsExiting(thread_id)) return false;
   if (const auto status = static_cast<int>(ReadStatNumber(thread_id, kExitStatusField)); status != 0) {
-    return GetTerminationSignal(status) != 0 || HasSigtermHandler(thread_id);
+    return GetTerminationSignal(status) != 0 || IsInSigtermHandler(thread_id);
   }
   // A thread that calls `exit` signals the other threads of its process, but not itself.
   return IsExitStatusHidden(thread_id) && HasFlag(thread_id, kSignaledFlag) &&
          HasFlag(FindProcess(thread_id), kSignaledFlag);
 }
 
-bool ProcInspector::IsRoutineKill(pid_t thread_id) {
-  const int signal_number = GetTerminationSignal(static_cast<int>(ReadStatNumber(thread_id, kExitStatusField)));
-  return signal_number == SIGPIPE ||
-         (signal_number == SIGTERM && HasFlag(FindProcess(thread_id), kForkedWithoutExecFlag));
+ExitKind ProcInspector::FindExitKind(pid_t thread_id) {
+  if (!IsExiting(thread_id)) return ExitKind::kOther;
+  const auto status = static_cast<int>(ReadStatNumber(thread_id, kExitStatusField));
+  if (!IsBeingKilled(thread_id)) {
+    return status == 0 && !IsExitStatusHidden(thread_id) ? ExitKind::kSuccessful : ExitKind::kOther;
+  }
+  const int signal_number = GetTerminationSignal(status);
+  if (signal_number != SIGTERM) return signal_number == SIGPIPE ? ExitKind::kOther : ExitKind::kKilled;
+  return HasFlag(FindProcess(thread_id), kForkedWithoutExecFlag) ? ExitKind::kOther : ExitKind::kTerminated;
+}
+
+Task<bool> ProcInspector::IsStandardError(pid_t thread_id, uint64_t node) {
+  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id, node] {
+    const pid_t holder = IsExiting(thread_id) ? static_cast<pid_t>(ReadStatNumber(thread_id, kParentField)) : thread_id;
+    return HasStandardError(holder, node);
+  });
 }
 
 // All files of a process share one monitor, and so one descriptor.

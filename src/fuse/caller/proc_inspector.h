@@ -32,7 +32,8 @@ class ProcInspector final : public CallerInspector {
   bool IsWaitingForPage(pid_t thread_id) override;
   uint64_t FindSignals(pid_t thread_id) override;
   bool IsBeingKilled(pid_t thread_id) override;
-  bool IsRoutineKill(pid_t thread_id) override;
+  ExitKind FindExitKind(pid_t thread_id) override;
+  Task<bool> IsStandardError(pid_t thread_id, uint64_t node) override;
   bool HasExited(pid_t thread_id) override { return HasThreadExited(thread_id); }
   pid_t FindProcess(pid_t thread_id) override;
   std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) override;

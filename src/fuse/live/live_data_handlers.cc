@@ -155,6 +155,9 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
   } else {
     write.is_append = (file.flags & O_APPEND) != 0;
+    if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
+      hidden_writers_.RecordWrite(part.inode, file.lock_owner);
+    }
     co_await kernel_permissions_.WaitForUpdate(part.inode);
     Caller caller = GetCaller(request);
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));

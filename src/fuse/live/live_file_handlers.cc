@@ -13,8 +13,6 @@ namespace {
 constexpr int kMaxCreateAttemptCount = 64;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr Duration kCloseRetryInterval = 1s;
-// The time in which the INTERRUPT follows the FLUSH of a thread that has a signal pending.
-constexpr Duration kInterruptDelay = 10ms;
 
 bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -199,25 +197,28 @@ Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, Se
   }
   const bool marks_file = open_file && change.is_open_for_writing;
   if (marks_file) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
+  if (handle) open_file->ForgetUnclosedWriter(fuse_req_ctx(request)->pid);
   // An open that fails sends no FLUSH, and its truncation may still apply.
   absl::Cleanup on_unknown_outcome = [&] {
     if (marks_file) open_file->RecordFailure(UnfinishedCause::kWriteFailed);
   };
   const Result<Attributes> attributes = co_await MutateInode(request, change);
   if (attributes.code() != ErrorCode::kOutcomeUnknown) std::move(on_unknown_outcome).Cancel();
-  if (attributes.ok() && open_file && change.size == 0) open_file->ClearFailure();
+  if (attributes.ok() && open_file && change.size == 0) {
+    open_file->ClearFailure();
+    hidden_writers_.ForgetFile(change.inode);
+  }
   co_return attributes;
 }
 
 // FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
 Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
-  open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid, file.fh);
-  // /proc does not show a process outside this PID namespace. But the signal that has killed it stays pending while it
-  // exits, unless that signal dumps core.
-  if (fuse_req_ctx(request)->pid == 0 && open_file->is_unfinished() && open_file->IsWritable(file.fh)) {
-    co_await runtime().Sleep(kInterruptDelay);
-    if (fuse_req_interrupted(request) != 0) open_file->RecordFailure(UnfinishedCause::kWriterKilled);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  co_await open_file->RecordDescriptorClose(thread_id, file.fh, nodes_.GetNode(open_file->inode()));
+  if (thread_id == 0 && open_file->is_unfinished() && open_file->IsWritable(file.fh) &&
+      co_await hidden_writers_.RecordClose(request, open_file->inode(), file.lock_owner)) {
+    open_file->RecordFailure(UnfinishedCause::kWriterKilled);
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
   if (!open_file->IsWritable(file.fh)) co_return ReplySuccess(request);
@@ -252,8 +253,12 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindOpenFile(inode.value());
   if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);
+  if (file->IsWritable(handle) && co_await hidden_writers_.WaitForSuspects(inode)) {
+    file->RecordFailure(UnfinishedCause::kWriterKilled);
+  }
   co_await file->RemoveHandle(handle);
   if (!file->has_writable_handles()) {
+    hidden_writers_.ForgetFile(inode);
     baselines_.ForgetFile(inode);
     connection().pinned_pages().RemoveFile(nodes_.GetNode(inode));
   }

@@ -8,6 +8,7 @@
 
 #include "fuse/device/file_system.h"
 #include "fuse/live/attribute_resolver.h"
+#include "fuse/live/hidden_writers.h"
 #include "fuse/live/kernel_cache.h"
 #include "fuse/live/live_mount.h"
 #include "fuse/live/moved_directories.h"
@@ -181,6 +182,7 @@ class LiveFileSystem final : public FileSystem {
   std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   std::set<InodeId> refused_closes_;
+  HiddenWriters hidden_writers_{runtime()};
   TaskGroup close_retries_;
   TaskGroup handle_removals_;
 };

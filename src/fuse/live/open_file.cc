@@ -60,7 +60,7 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
 
 void OpenFile::RetainState() {
   const std::optional<UnfinishedCause> failure =
-      std::exchange(state_.failure, std::max(state_.failure, provisional_failure_));
+      std::exchange(state_.failure, std::max(state_.failure, GetProvisionalFailure()));
   record_.Store(state_);
   state_.failure = failure;
 }
@@ -124,8 +124,10 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, ChangeKind kind, Task<Status> 
   is_opening_ = false;
   const Status status = co_await change;
   if (status.ok() && (kind == ChangeKind::kWrite || kind == ChangeKind::kCopy)) {
+    const bool had_provisional_failure = GetProvisionalFailure().has_value();
     awaits_first_data_ = false;
-    if (std::exchange(provisional_failure_, std::nullopt)) RetainState();
+    provisional_failure_.reset();
+    if (had_provisional_failure) RetainState();
   }
   // A program may reserve more space than it needs, and continue without it.
   const bool is_provisional = kind == ChangeKind::kAllocation && status.code == ErrorCode::kQuotaExceeded;
@@ -148,6 +150,7 @@ void OpenFile::RecordCreation(pid_t thread_id) {
   MarkUnfinished(thread_id);
   ExpectDescriptor();
   awaits_first_data_ = true;
+  empty_file_holders_ = {};
 }
 
 void OpenFile::RecordProvisionalFailure(UnfinishedCause cause) {
@@ -155,10 +158,17 @@ void OpenFile::RecordProvisionalFailure(UnfinishedCause cause) {
   RetainState();
 }
 
+std::optional<UnfinishedCause> OpenFile::GetProvisionalFailure() const {
+  if (!awaits_first_data_ || !empty_file_holders_.HasKilledWriter()) return provisional_failure_;
+  return std::max<std::optional<UnfinishedCause>>(provisional_failure_, UnfinishedCause::kWriterKilled);
+}
+
 void OpenFile::BeginClose() {
   if (std::exchange(is_opening_, false)) RecordFailure(UnfinishedCause::kWriteFailed);
-  if (const auto cause = std::exchange(provisional_failure_, std::nullopt)) RecordFailure(*cause);
+  const std::optional<UnfinishedCause> cause = GetProvisionalFailure();
+  provisional_failure_.reset();
   awaits_first_data_ = false;
+  if (cause) RecordFailure(*cause);
   has_pending_close_ = state_.is_unfinished;
 }
 
@@ -171,6 +181,7 @@ void OpenFile::ClearFailure() {
   state_.failure.reset();
   provisional_failure_.reset();
   awaits_first_data_ = has_writable_handles();
+  empty_file_holders_ = {};
   state_.failed_handles.clear();
   RetainState();
 }
@@ -209,16 +220,17 @@ void OpenFile::ForgetPageWriteError(uint64_t handle) {
   if (state_.page_write_errors.erase(handle) > 0) RetainState();
 }
 
-void OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle) {
-  if (!state_.is_unfinished) return;
+Task<> OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_t node) {
+  if (!state_.is_unfinished) co_return;
   if (state_.writers.RecordClose(inspector_, thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
-  if (!IsWritable(handle)) return;
+  if (!IsWritable(handle)) co_return;
   is_opening_ = false;
   unclosed_writers_.RecordClose(thread_id);
-  // A process that has inherited an empty file may be the one that was to write it.
-  if (awaits_first_data_ && inspector_.IsBeingKilled(thread_id) && !inspector_.IsRoutineKill(thread_id)) {
-    RecordProvisionalFailure(UnfinishedCause::kWriterKilled);
-  }
+  // An empty file with a lock is a lock file, which no holder was to write.
+  if (!awaits_first_data_ || !state_.lock_handles.empty()) co_return;
+  const bool is_opener = thread_id != 0 && state_.writers.process_ids.contains(inspector_.FindProcess(thread_id));
+  co_await empty_file_holders_.RecordClose(inspector_, thread_id, node, is_opener);
+  RetainState();
 }
 
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {

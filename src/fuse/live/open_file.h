@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/volume_client.h"
+#include "fuse/caller/empty_file_holders.h"
 #include "fuse/caller/unclosed_writers.h"
 #include "fuse/caller/writer_processes.h"
 #include "fuse/device/kernel.h"
@@ -50,8 +51,10 @@ class OpenFile {
   void ClearFailure();
   // Call it when `thread_id` closes a descriptor or faults a page in through `handle`, so that the death of a writer is
   // noticed.
-  void RecordDescriptorClose(pid_t thread_id, uint64_t handle);
+  Task<> RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_t node);
   void RecordPageFault(pid_t thread_id, uint64_t handle);
+  // For a change by path: its caller may have no descriptor, so that its later death says nothing about the file.
+  void ForgetUnclosedWriter(pid_t thread_id) { unclosed_writers_.RecordClose(thread_id); }
   // If has_pending_close, tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
   // For the result of a change of this file.
@@ -131,6 +134,7 @@ class OpenFile {
   void RetainState();
   void MarkUnfinished(pid_t thread_id);
   void RecordProvisionalFailure(UnfinishedCause cause);
+  std::optional<UnfinishedCause> GetProvisionalFailure() const;
   // Call it when no writable handle is left.
   void BeginClose();
   static FileLock MakeUnlock(LockHolder holder) { return {.is_flock = holder.second, .owner = holder.first}; }
@@ -155,6 +159,7 @@ class OpenFile {
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
   UnclosedWriters unclosed_writers_{inspector_};
+  EmptyFileHolders empty_file_holders_;  // Valid while `awaits_first_data_`.
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
   std::optional<UnfinishedCause> provisional_failure_;
   bool is_opening_ = false;         // See ExpectDescriptor.
