@@ -14,3 +14,6 @@
   A hidden close of a changed file takes 10 ms more.
 - **Test:** the tests of killed children, signal handlers and hidden writers in
   `tests/integration/test_interrupted_writers.py`. The open cases are expected failures there and in `test_samba.py`.
+- **Expected failure:** `tests/integration/test_known_issues_releases.py` has four more open cases: a handler that exits
+  with 0, a handled signal of a writer that the mount may not trace, a hidden writer that has only a mapping, and a
+  killed child after a restart of the mount.
