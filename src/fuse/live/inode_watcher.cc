@@ -48,6 +48,12 @@ InodeWatcher::Usage InodeWatcher::OpenInode::GetUsage() const {
   return total;
 }
 
+bool InodeWatcher::OpenInode::HasOvertaken(const MutationReply& reply) const {
+  // Partial attributes have no version.
+  return max_version > reply.attributes.content_version ||
+         (update_number > reply.start_update_count && !HasSamePermissions(update_attributes, reply.attributes));
+}
+
 InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel)
     : runtime_(runtime),
       client_(client),
@@ -130,6 +136,7 @@ void InodeWatcher::AddHandle(InodeId id, uint64_t handle, Usage usage, const Att
   }
   const bool was_readable = inode->GetUsage().is_readable;
   inode->handles[handle] = usage;
+  inode->max_version = std::max(inode->max_version, attributes.content_version);
   usage = inode->GetUsage();
   const std::optional<Attributes> cover = is_running_ ? FindCover(id, usage) : std::nullopt;
   if (cover && inode->is_covered && was_readable == usage.is_readable) return;
@@ -164,6 +171,28 @@ Task<Status> InodeWatcher::RunChange(InodeId id, Task<Status> change) {
   co_return status;
 }
 
+void InodeWatcher::WatchMutationReply(Kernel& kernel, const Attributes& result, uint64_t start_update_count,
+                                      std::function<void()> invalidate_permissions) {
+  const auto found = inodes_.find(result.inode);
+  if (found == inodes_.end() || !is_running_) return;
+  PendingReplies pending_reply(kernel);
+  pending_reply.AddCurrentReply({});
+  const uint64_t request_id = std::exchange(current_task_context, 0);
+  refreshes_.Spawn(RefreshAfterReply(found->second, {result, start_update_count}, std::move(pending_reply),
+                                     std::move(invalidate_permissions)));
+  current_task_context = request_id;
+}
+
+Task<> InodeWatcher::RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,
+                                       std::function<void()> invalidate_permissions) {
+  const auto position = inode->replies.insert(inode->replies.end(), reply);
+  const absl::Cleanup finish = [&] { inode->replies.erase(position); };
+  co_await pending_reply.WaitForSizeChanges([](const ReplyEffect&) { return true; });
+  if (inode->handles.empty() || !inode->HasOvertaken(reply)) co_return;
+  if (!HasSamePermissions(inode->update_attributes, reply.attributes)) invalidate_permissions();
+  RequestRefresh(inode);
+}
+
 bool InodeWatcher::IsContentCurrent(InodeId id) {
   const auto found = inodes_.find(id);
   return found != inodes_.end() && found->second->is_covered && found->second->GetUsage().is_readable &&
@@ -172,7 +201,9 @@ bool InodeWatcher::IsContentCurrent(InodeId id) {
 
 bool InodeWatcher::MayHaveOutdatedContent(InodeId id) {
   const auto found = inodes_.find(id);
-  return found != inodes_.end() && found->second->GetUsage().is_readable && !IsContentCurrent(id);
+  if (found == inodes_.end() || !found->second->GetUsage().is_readable) return false;
+  const OpenInode& inode = *found->second;
+  return !IsContentCurrent(id) || std::ranges::any_of(inode.replies, std::bind_front(&OpenInode::HasOvertaken, &inode));
 }
 
 InodeWatcher::SharedInode InodeWatcher::FindUncoveredInode(LeaseKey key) {
@@ -306,6 +337,9 @@ Task<bool> InodeWatcher::Refresh(OpenInode& inode) {
   }
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage);
+  inode.update_attributes = *attributes;
+  inode.update_number = ++update_count_;
+  inode.max_version = std::max(inode.max_version, attributes->content_version);
   co_await update_kernel_(*attributes, usage.is_readable);
   // A mutation of this host may have returned the lease meanwhile.
   co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);

@@ -9,11 +9,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <map>
 #include <set>
 
 #include "base/lru_cache.h"
 #include "client/volume_client.h"
+#include "fuse/page_cache/pending_replies.h"
 
 namespace rowan {
 
@@ -51,6 +53,14 @@ class InodeWatcher final : public ExternalCache {
   // Refreshes `inode` if this host's `change` fails or is cancelled. It may still apply, and would revoke no watch.
   Task<Status> RunChange(InodeId inode, Task<Status> change);
 
+  // Call it before this host's mutation, for WatchMutationReply.
+  uint64_t update_count() const { return update_count_; }
+  // The current request's reply may undo a refresh that has overtaken it. In that case the inode is refreshed again
+  // once the kernel has applied the reply, after `invalidate_permissions` if the refresh had other permissions than
+  // `result`.
+  void WatchMutationReply(Kernel& kernel, const Attributes& result, uint64_t start_update_count,
+                          std::function<void()> invalidate_permissions);
+
   // Whether the kernel has every change of the content that has returned on another host.
   bool IsContentCurrent(InodeId inode);
   // The opposite, but false if no handle can use the kernel's size or pages.
@@ -60,8 +70,13 @@ class InodeWatcher final : public ExternalCache {
   Task<> Drop(std::vector<LeaseKey> keys) override;
 
  private:
+  struct MutationReply {
+    Attributes attributes;
+    uint64_t start_update_count = 0;
+  };
   struct OpenInode {
     Usage GetUsage() const;
+    bool HasOvertaken(const MutationReply& reply) const;
 
     InodeId inode;
     std::map<uint64_t, Usage> handles;
@@ -72,6 +87,11 @@ class InodeWatcher final : public ExternalCache {
     uint64_t satisfied_request_count = 0;
     Duration poll_interval = Duration::max();  // While it is shorter than that of the sweep.
     WaitQueue changed;
+    // Of the last refresh that has begun to update the kernel.
+    Attributes update_attributes;
+    uint64_t update_number = 0;
+    Version max_version;               // Of all updates and opens.
+    std::list<MutationReply> replies;  // That the kernel may have yet to apply.
   };
   using SharedInode = std::shared_ptr<OpenInode>;
 
@@ -89,6 +109,8 @@ class InodeWatcher final : public ExternalCache {
   Task<> RunRefreshes(SharedInode inode);
   // Returns whether the inode is covered, unless a revocation has arrived meanwhile.
   Task<bool> Refresh(OpenInode& inode);
+  Task<> RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,
+                           std::function<void()> invalidate_permissions);
   Task<> SweepInodes();
 
   Runtime& runtime_;
@@ -96,6 +118,7 @@ class InodeWatcher final : public ExternalCache {
   const bool uses_leases_;
   KernelUpdater update_kernel_;
   bool is_running_ = false;
+  uint64_t update_count_ = 0;
   SessionId session_;  // Of the watches.
   // Until then, an open does not wait for a watch.
   TimePoint next_retry_time_ = TimePoint::min();

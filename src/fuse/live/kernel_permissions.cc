@@ -62,13 +62,14 @@ Task<> KernelPermissions::RunUpdate(InodeId inode) {
   const Semaphore::Permit permit = co_await update_slots_.Acquire();
   Backoff backoff(runtime_, kMinRetryDelay, kMaxUpdateRetryDelay);
   for (int attempt = 0; attempt < kMaxUpdateAttemptCount; ++attempt) {
+    updates_.at(inode).is_invalidated = false;
     const std::optional<InodeStatus> permissions = co_await kernel_.RefreshInode(nodes_.GetNode(inode), /*link=*/"");
     Entry* const entry = entries_.Find(inode);
     if (entry == nullptr) break;
     entry->needs_update = false;
     entry->is_unreachable = !permissions && handles_.contains(inode);
     if (!permissions) break;
-    if (HasPermissions(entry->attributes, *permissions) &&
+    if (!updates_.at(inode).is_invalidated && HasPermissions(entry->attributes, *permissions) &&
         (permissions->link_count > 0 || entry->attributes.link_count == 0)) {
       entry->has_pending_restriction = false;
       break;
@@ -126,11 +127,19 @@ void KernelPermissions::RecordMutation(const Operation& operation, const Mutatio
   const auto* const change = std::get_if<SetAttributes>(&operation);
   if (entry == nullptr) {
     if (std::holds_alternative<CreateInode>(operation)) entries_.Insert(attributes.inode, {attributes});
+  } else if (entry->attributes.content_version > attributes.content_version) {
+    // A later change has overtaken this result.
+    if (!HasSamePermissions(entry->attributes, attributes)) InvalidatePermissions(attributes.inode);
   } else if (change != nullptr && (change->mode || change->user_id || change->group_id)) {
     entry->attributes = attributes;  // The kernel has them before the call returns.
   } else {
     UpdateEntry(*entry, attributes);
   }
+}
+
+void KernelPermissions::InvalidatePermissions(InodeId inode) {
+  if (Entry* const entry = entries_.Find(inode)) entry->has_changed = entry->needs_update = true;
+  if (const auto update = updates_.find(inode); update != updates_.end()) update->second.is_invalidated = true;
 }
 
 void KernelPermissions::RecordUndisturbedCheck(InodeId inode) {

@@ -54,6 +54,8 @@ class KernelPermissions {
   void RecordMutation(const Operation& operation, const MutationResult& result);
   // For current attributes that the kernel has not requested.
   void RecordUnsentAttributes(const Attributes& attributes);
+  // For a reply that may have given the kernel outdated permissions. The next PrepareReply runs an update.
+  void InvalidatePermissions(InodeId inode);
   // For the reply to a check that nothing can overtake.
   void RecordUndisturbedCheck(InodeId inode);
   // Null if nothing is known. The pointer is valid until the next call that records attributes.
@@ -67,6 +69,7 @@ class KernelPermissions {
   struct Update {
     Future<bool> finished;
     std::optional<Attributes> last_answer;
+    bool is_invalidated = false;  // During the current attempt, whose result is then outdated.
   };
 
   Task<> RunUpdate(InodeId inode);

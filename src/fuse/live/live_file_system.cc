@@ -18,6 +18,12 @@ static_assert(kRootInode.value() == FUSE_ROOT_ID);
 
 uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
 
+void WatchReply(InodeWatcher& watcher, Kernel& kernel, KernelPermissions& permissions, const Attributes& attributes,
+                uint64_t start_update_count) {
+  watcher.WatchMutationReply(kernel, attributes, start_update_count,
+                             [&permissions, inode = attributes.inode] { permissions.InvalidatePermissions(inode); });
+}
+
 }  // namespace
 
 LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client, NodeMap nodes,
@@ -90,12 +96,14 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   operation = AddCaller(std::move(operation), fuse_req_ctx(request)->uid, client_.feature_version());
   // Like a write, an allocation has the permission of its handle, whatever the file's mode is.
   const bool is_as_nobody = caller.is_squashed() && !std::holds_alternative<AllocateRange>(operation);
+  const uint64_t update_count = watcher_.update_count();
   Result<MutationResult> result =
       co_await (is_as_nobody ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
   RecordRefusal(result.status());
   if (!result.ok()) co_return result;
   resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
+  if (result->attributes) WatchReply(watcher_, connection(), kernel_permissions_, *result->attributes, update_count);
   moved_directories_.RecordMutation(operation, *result);
   if (const auto file = result->attributes ? FindOpenFile(result->attributes->inode.value()) : nullptr) {
     file->RecordResult(*result);
@@ -284,6 +292,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
   const auto size_change = page_cache_.BeginSizeChange(change.size ? change.inode : InodeId());
+  const uint64_t update_count = watcher_.update_count();
   std::optional<Attributes> unchanged_file;
   if (change.size) {
     Caller caller = GetCaller(request);
@@ -301,7 +310,9 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);
   }
   Attributes attributes = unchanged_file.value_or(Attributes{});
-  if (!unchanged_file) {
+  if (unchanged_file) {
+    WatchReply(watcher_, connection(), kernel_permissions_, attributes, update_count);
+  } else {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await CommitAttributes(request, change));
   }
   if (change.clears_privilege_bits && (attributes.mode & S_ISGID) != 0) {
@@ -309,6 +320,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
   if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
+  page_cache_.AdoptNewerAttributes(attributes);
   page_cache_.RecordExactSize(attributes);
   if (change.size) connection().pinned_pages().RecordDrop(nodes_.GetNode(change.inode));
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);

@@ -17,6 +17,8 @@ constexpr Duration kReadRetryTimeout = 100ms;
 constexpr Duration kTruncationTimeout = 5s;
 // During a truncation the kernel writes no page, so dropping a dirty one lasts until the reply.
 constexpr Duration kTruncationDropTimeout = 100ms;
+// After this long, a hidden truncation is taken for an ftruncate although the kernel's size could not be lowered.
+constexpr Duration kMaxTruncationRefusalDuration = 30s;
 // The kernel ignores every GETATTR while this host changes the size.
 constexpr int kMaxProbeCount = 3;
 // The same for ProbeSize, whose GETATTR only a request that was already in progress can overtake.
@@ -55,6 +57,9 @@ bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
 
 // Of a write or a truncation by this host. Unlike one with attributes, no notification makes the kernel ignore it.
 bool IsLocalChange(const ReplyEffect& effect) { return effect.old_size > 0; }
+
+// The kernel takes the size of such a reply even if a notification has raised it meanwhile.
+bool IsBindingReply(const ReplyEffect& effect) { return IsLocalChange(effect) && !effect.is_extension; }
 
 PendingReplies::Filter MakeZeroingFilter(uint64_t end_offset) {
   return
@@ -130,6 +135,7 @@ struct PageCache::File : KernelInode {
   // The offset or size of the last hidden call that was refused, once the kernel has been given the file's size.
   std::optional<uint64_t> refused_write_offset;
   std::optional<uint64_t> refused_truncation_size;
+  std::optional<TimePoint> first_refusal_time;  // Of a truncation, since the last write or the last successful probe.
   uint64_t preallocated_bytes = 0;
   RetainedSizes retained_sizes;
   RetainedRecord record;
@@ -489,10 +495,13 @@ Task<> PageCache::RaiseSize(File& file, uint64_t size) {
   file.raised_size = size;
   file.RetainSizes();
   const absl::Cleanup finish = [&] { file.raised_size = 0; };
+  // RecordExactSize has yet to run for a truncation that is unanswered.
+  const bool may_be_undone =
+      !size_changes_.contains(file.inode) && file.replies.HasReply(IsBindingReply, ReplyStage::kSizeChanged);
   if (size > 0) co_await kernel_.RaiseCachedSize(file.node, size, /*may_have_pages=*/file.was_opened);
-  file.size.may_be_smaller = file.size.bytes != size;
+  file.size.may_be_smaller = may_be_undone || file.size.bytes != size;
   file.RecordOutgrownSizes(end_of_old_sizes);
-  file.min_size = file.size.bytes;
+  file.min_size = may_be_undone ? std::min(file.min_size, file.size.bytes) : file.size.bytes;
   file.RetainSizes();
 }
 
@@ -664,6 +673,7 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   file->has_parallel_writes = ++file->running_write_count > 1;
   const absl::Cleanup finish = [&] {
     --file->running_write_count;
+    file->first_refusal_time.reset();
     // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
     file->outgrown_sizes.clear();
     file->RetainSizes();
@@ -743,6 +753,11 @@ Task<> PageCache::RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t si
   if (size <= file->size.bytes) co_return;
   while (size_changes_.contains(file->inode)) co_await size_change_ended_.Wait();
   std::ignore = co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false);
+  // An immediate repetition keeps the probe from lowering the size, so the kernel's own request may still have `size`.
+  const TimePoint now = kernel_.runtime().Now();
+  if (!file->first_refusal_time) file->first_refusal_time = now;
+  if (file->needs_probe && now < *file->first_refusal_time + kMaxTruncationRefusalDuration) co_return;
+  file->first_refusal_time.reset();
   file->refused_truncation_size = size;
 }
 
@@ -762,6 +777,14 @@ Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
   file->replies.AddCurrentReply({.zeroed_offset = size, .old_size = kMaxFileBytes});
 }
 
+// While a drop is incomplete, a dirty page from before a truncation may remain, which only the older size discards.
+void PageCache::AdoptNewerAttributes(Attributes& attributes) const {
+  const auto file = FindFile(attributes.inode);
+  if (!file || !file->IsOutdated(attributes) || file->mutex.available() == 0) return;
+  const Attributes& newer = *file->attributes;
+  if (file->page_version >= newer.content_version && file->size.bytes == newer.size) attributes = newer;
+}
+
 void PageCache::RecordExactSize(const Attributes& attributes) {
   if (!S_ISREG(attributes.mode)) return;
   const auto file = FindFile(attributes.inode);
@@ -776,7 +799,7 @@ void PageCache::RecordExactSize(const Attributes& attributes) {
   inode.size = {.bytes = attributes.size,
                 .max_bytes = std::max(attributes.size, may_be_raised ? inode.size.max_bytes : 0)};
   if (!file) return;
-  file->attributes = attributes;
+  if (!file->IsOutdated(attributes)) file->attributes = attributes;
   file->min_size = attributes.size;
   file->retry_deadline = TimePoint::min();
   file->refused_ranges.clear();

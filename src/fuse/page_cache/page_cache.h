@@ -86,6 +86,8 @@ class PageCache {
   Task<bool> WaitForSizeChange(Attributes attributes);
   // Call it before a truncation to `size`. Short reads then wait for the reply.
   Task<> PrepareTruncation(InodeId inode, uint64_t size);
+  // Replaces the `attributes` of a SETATTR reply by those of a later change, if the kernel's pages are as new already.
+  void AdoptNewerAttributes(Attributes& attributes) const;
   // For O_TRUNC and the reply to SETATTR, whose size the kernel takes unconditionally.
   void RecordExactSize(const Attributes& attributes);
   // For `fallocate`, which allocates nothing. Programs check its effect in `st_blocks` before they close the file.

@@ -1,0 +1,13 @@
+# A second failed asynchronous write extended a shortened file with zeros
+
+`test_failed_asynchronous_write_changes_no_size[hidden]` failed now and then. Without a pause between the failing writes, 82 of 111
+rounds left the file at the size that it had before another host's truncation.
+
+A mount that cannot see its callers refuses a truncation to the kernel's size, lowers that size, and takes a repetition for an
+`ftruncate`. But the kernel takes no size during the next truncation, so its own request could come again. A repetition now commits
+only once a probe has lowered the size: 0 of 57 rounds failed.
+
+Cost: an `ftruncate` that is repeated without a pause also keeps the probe from succeeding. So that it ends, the mount accepts it after
+30 s without a write request. Writes that fail for that long without a request or a pause, as with EFAULT, can thus still extend the file.
+
+Test: `test_repeated_failed_write_does_not_undo_a_truncation` in `test_mount_overtaken_replies.py`.
