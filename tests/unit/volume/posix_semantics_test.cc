@@ -216,5 +216,22 @@ TEST_F(PosixSemanticsTest, ExclusiveWriterFencesEarlierSessionsPermanently) {
   EXPECT_TRUE(Mutate(SetAttributes{file_}, OpenWriter("host-c")).ok());
 }
 
+TEST(BlockVolumeTest, ExclusiveWriterFencesEarlierSessionsPermanently) {
+  TestShard shard({}, {.block_size_bytes = kMiB});
+  const auto write_block = [&](SessionId session) {
+    return shard.Mutate(WriteData{kRootInode, 0, false, shard.MakePayload(512)}, session).code();
+  };
+  ASSERT_EQ(write_block(shard.session), ErrorCode::kOk);
+  Mutation opening = shard.MakeMutation(OpenSession{"host-b", {}, true, true});
+  opening.floor = shard.GetVersion();
+  const SessionId exclusive = shard.Commit(opening)->session;
+  EXPECT_EQ(write_block(shard.session), ErrorCode::kReadOnly);
+  EXPECT_EQ(shard.Mutate(OpenSession{"host-c", {}, true}).code(), ErrorCode::kBusy);
+  EXPECT_EQ(write_block(exclusive), ErrorCode::kOk);
+  ASSERT_TRUE(shard.Mutate(CloseSession(), exclusive).ok());
+  EXPECT_EQ(write_block(shard.session), ErrorCode::kReadOnly);
+  EXPECT_EQ(write_block(shard.OpenWriter("host-c")), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace rowan

@@ -78,6 +78,30 @@ class QuotaTest : public testing::Test, public TestShard {
     }
     return bytes_by_user;
   }
+  void BreakLeaseAndReplaceSession(const LeasedFile& file) {
+    ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, file.inode, file.epoch}).ok());
+    ASSERT_TRUE(Apply(ExpireSessions{kVolume, {session}}).ok());
+    session = Mutate(OpenSession{.is_writer = true, .continued_sessions = {session}})->session;
+  }
+  // kArtist has a quota of 1 MiB, of which `broken` reserves nothing.
+  void CheckLateWritesRecallAnotherAllowance(LeasedFile& broken) {
+    ASSERT_EQ(Append(CreateOwnedFile(kArtist), kMiB - 100 * kKiB), ErrorCode::kOk);
+    LeasedFile leased = CreateLeasedFile();
+    ASSERT_EQ(leased.limit_bytes, 25 * kKiB);
+    broken.next_index = 1;
+    ASSERT_EQ(AppendBuffered(broken, 90 * kKiB), ErrorCode::kOk) << "it is only queued";
+
+    const Mutation first_write = MakeMutation(
+        WriteData{.inode = broken.inode, .payload = MakePayload(kKiB), .buffered = BufferedChange{broken.epoch, 0}});
+    EXPECT_EQ(Commit(first_write).code(), ErrorCode::kRecallNeeded);
+    EXPECT_EQ(state->queries().ListBlockingAllowances(first_write, time), std::vector{leased.inode});
+    EXPECT_EQ(AppendBuffered(leased, 25 * kKiB), ErrorCode::kOk);
+    ASSERT_TRUE(Mutate(ReturnWriteLease{leased.inode, leased.epoch}).ok());
+    const Result<MutationResult> result = Mutate(first_write.operation);
+    ASSERT_TRUE(result.ok());
+    EXPECT_EQ(result->queued_change_error.code, ErrorCode::kQuotaExceeded);
+    EXPECT_EQ(ListUsedBytes()[kArtist], kMiB - 74 * kKiB);
+  }
 
   size_t file_count_ = 0;
 };
@@ -174,22 +198,25 @@ TEST_F(QuotaTest, LateWritesDoNotUseTheRoomOfAnotherAllowance) {
   SetUserQuota(kArtist, kMiB);
   LeasedFile broken = CreateLeasedFile();
   ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, broken.inode, broken.epoch}).ok());
-  ASSERT_EQ(Append(CreateOwnedFile(kArtist), kMiB - 100 * kKiB), ErrorCode::kOk);
-  LeasedFile leased = CreateLeasedFile();
-  ASSERT_EQ(leased.limit_bytes, 25 * kKiB);
-  broken.next_index = 1;
-  ASSERT_EQ(AppendBuffered(broken, 90 * kKiB), ErrorCode::kOk) << "it is only queued";
+  CheckLateWritesRecallAnotherAllowance(broken);
+}
 
-  const Mutation first_write = MakeMutation(
-      WriteData{.inode = broken.inode, .payload = MakePayload(kKiB), .buffered = BufferedChange{broken.epoch, 0}});
-  EXPECT_EQ(Commit(first_write).code(), ErrorCode::kRecallNeeded);
-  EXPECT_EQ(state->queries().ListBlockingAllowances(first_write, time), std::vector{leased.inode});
-  EXPECT_EQ(AppendBuffered(leased, 25 * kKiB), ErrorCode::kOk);
-  ASSERT_TRUE(Mutate(ReturnWriteLease{leased.inode, leased.epoch}).ok());
-  const Result<MutationResult> result = Mutate(first_write.operation);
-  ASSERT_TRUE(result.ok());
-  EXPECT_EQ(result->queued_change_error.code, ErrorCode::kQuotaExceeded);
-  EXPECT_EQ(ListUsedBytes()[kArtist], kMiB - 74 * kKiB);
+TEST_F(QuotaTest, LeaseOfAnExpiredSessionReservesNothingAndItsLateWritesNeedRoom) {
+  SetVolumeQuota(kMiB);
+  LeasedFile file = CreateLeasedFile();
+  BreakLeaseAndReplaceSession(file);
+  EXPECT_EQ(Append(CreateOwnedFile(kArtist), kMiB - 10), ErrorCode::kOk);
+  EXPECT_EQ(AppendBuffered(file, 10), ErrorCode::kOk);
+  EXPECT_EQ(file.limit_bytes, 0);
+  EXPECT_EQ(AppendBuffered(file, 1), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(RunQuery(GetUsageQuery())->used_bytes, kMiB);
+}
+
+TEST_F(QuotaTest, LateWritesOfAnExpiredSessionDoNotUseTheRoomOfAnotherAllowance) {
+  SetUserQuota(kArtist, kMiB);
+  LeasedFile broken = CreateLeasedFile();
+  BreakLeaseAndReplaceSession(broken);
+  CheckLateWritesRecallAnotherAllowance(broken);
 }
 
 TEST_F(QuotaTest, WritesThatWereBufferedBeforeTheQuotaAreSaved) {
