@@ -65,6 +65,9 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_splice:
     case SYS_copy_file_range:
       return {CallKind::kSplice};
+    case SYS_io_submit:
+    case SYS_io_uring_enter:
+      return {.is_submission = true};
 #ifdef __x86_64__
     case SYS_open:
       return {CallKind::kOpen, static_cast<int>(arguments[1])};
@@ -125,6 +128,16 @@ SystemCall ReadSystemCall(pid_t thread_id) {
     std::this_thread::sleep_for(delay);
   }
   return {};
+}
+
+// /proc/TID/io would be the sum for the whole process.
+std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id) {
+  constexpr std::string_view kPrefix = "\nsyscw: ";
+  const std::string text = ReadProcessFile(thread_id, "task/" + std::to_string(thread_id) + "/io");
+  const size_t index = text.find(kPrefix);
+  if (index == std::string::npos) return std::nullopt;
+  const std::vector<uint64_t> numbers = ParseNumbers(std::string_view(text).substr(index + kPrefix.size()), 10);
+  return numbers.empty() ? std::nullopt : std::optional(numbers.front());
 }
 
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call) {

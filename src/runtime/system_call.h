@@ -35,6 +35,8 @@ struct SystemCall {
   uint64_t address = 0;
   uint64_t count = 0;
   std::optional<uint64_t> offset;  // Empty if the call uses the file position.
+  // For kUnknown: the call is io_submit or io_uring_enter, as opposed to one that could not be inspected.
+  bool is_submission = false;
 
   bool operator==(const SystemCall&) const = default;
 };
@@ -45,6 +47,8 @@ SystemCall ParseSystemCall(std::string_view text);
 // `file` is a /proc/TID/syscall. Empty while the thread is running.
 std::optional<SystemCall> TryReadSystemCall(const FileDescriptor& file);
 SystemCall ReadSystemCall(pid_t thread_id);
+// How many write calls the thread has completed. Empty if that is unknown.
+std::optional<uint64_t> ReadWriteCallCount(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);

@@ -1,11 +1,14 @@
 """Calls that a kernel before Linux 6.13 splits into several FUSE requests are still atomic and fresh."""
 
+import contextlib
 import ctypes
 import errno
 import itertools
 import mmap
 import os
 import platform
+import re
+import resource
 import struct
 import subprocess
 import threading
@@ -21,6 +24,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
 IOCB_CMD_PREADV, IOCB_CMD_PWRITEV = 7, 8
 WRITE_COUNT = 30
+RECORD_COUNT = 6
 PAGE_LIMIT_PATH = "/proc/sys/fs/fuse/max_pages_limit"
 # The offset within a page, the length and the count of a call's buffers.
 SHAPES = {"unaligned": (100, MIB, 1), "segments": (0, 100, 300), "equal parts": (0, 64, 1024)}
@@ -249,17 +253,95 @@ def test_caller_outside_the_pid_namespace_reads_only_on_request(shots_cluster, o
             namespace.kill()
 
 
+@contextlib.contextmanager
+def mount_with_page_limit(cluster, page_count, volume="shots"):
+    """Yields the paths of two mounts whose requests hold `page_count` pages."""
+    script = build_page_limit_script(cluster, page_count, "echo ready; read line")
+    with subprocess.Popen(["unshare", "--mount", "--propagation=private", "sh", "-ec", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as namespace:
+        assert namespace.stdout.readline() == b"ready\n"
+        cluster.command_prefix = ["nsenter", "--mount", f"--target={namespace.pid}"]
+        clients = [cluster.mount(volume) for _ in range(2)]
+        assert "joins their parts" in (clients[0].state_directory / "log").read_text()
+        yield [Path(f"/proc/{namespace.pid}/root{client.path}") for client in clients]
+
+
 @requires_root
 @pytest.mark.parametrize("page_count", [32, 256])
 def test_calls_are_atomic_and_fresh_with_smaller_requests(shots_cluster, page_count):
     """Linux 4.18 has 32 pages."""
-    script = build_page_limit_script(shots_cluster, page_count, "echo ready; read line")
-    with subprocess.Popen(["unshare", "--mount", "--propagation=private", "sh", "-ec", script], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as namespace:
-        assert namespace.stdout.readline() == b"ready\n"
-        shots_cluster.command_prefix = ["nsenter", "--mount", f"--target={namespace.pid}"]
-        clients = [shots_cluster.mount("shots") for _ in range(2)]
-        assert "joins their parts" in (clients[0].state_directory / "log").read_text()
-        mounts = [Path(f"/proc/{namespace.pid}/root{client.path}") for client in clients]
+    with mount_with_page_limit(shots_cluster, page_count) as mounts:
         test_split_calls_are_atomic_and_fresh(mounts)
         check_first_change_of_a_leased_file_shortens_no_read(mounts)
+
+
+def race_appends(mounts, append_record, record_bytes):
+    """Appends page-aligned records of "a" while the other mount appends "b". Returns the length of each run of "a"."""
+    record = mmap.mmap(-1, record_bytes)
+    record[:] = b"a" * record_bytes
+    has_started, has_finished = threading.Event(), threading.Event()
+    separator_lengths = []
+
+    def append_separators():
+        with open(mounts[1] / "log", "ab", 0) as log:
+            while not has_finished.is_set():
+                separator_lengths.append(log.write(b"b"))
+                has_started.set()
+
+    def append_records():
+        try:
+            wait_until(has_started.is_set, "the other mount appends")
+            for _ in range(RECORD_COUNT):
+                assert append_record(record) == record_bytes
+        finally:
+            has_finished.set()
+
+    run_concurrently(append_separators, append_records)
+    content = (mounts[1] / "log").read_bytes()
+    assert (content.count(b"a"), content.count(b"b")) == (RECORD_COUNT * record_bytes, sum(separator_lengths))
+    return [len(run) for run in re.findall(b"a+", content)]
+
+
+def check_appends_are_atomic(mounts, append_record):
+    assert [length for length in race_appends(mounts, append_record, 2 * MIB) if length % (2 * MIB)] == []
+
+
+def write_up_to_size_limit(file, limit_bytes):
+    """The mount does not join a call that RLIMIT_FSIZE shortens, and does not see which request is its last."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limits[1]))
+    try:
+        assert file.write(mmap.mmap(-1, limit_bytes + MIB)) == limit_bytes
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@requires_root
+@pytest.mark.parametrize("first_call", ["oversized", "sendfile", "io_submit", "shortened"])
+def test_write_is_atomic_after_a_call_that_is_not_joined(shots_cluster, first_call):
+    """The quota has room for the first part of the last write, but not for its second."""
+    shots_cluster.run("volume", "create", "logs", "--quota", "7680K")
+    with mount_with_page_limit(shots_cluster, 256, "logs") as mounts, open(mounts[0] / "log", "wb", 0) as log:
+        if first_call == "oversized":
+            assert log.write(mmap.mmap(-1, 6 * MIB)) == 6 * MIB
+        elif first_call == "io_submit":
+            assert create_asynchronous_call(IOCB_CMD_PWRITEV)(log.fileno(), [mmap.mmap(-1, 6 * MIB)]) == 6 * MIB
+            log.seek(6 * MIB)
+        elif first_call == "shortened":
+            write_up_to_size_limit(log, 2 * MIB)
+            for _ in range(2):
+                assert log.write(mmap.mmap(-1, 2 * MIB)) == 2 * MIB
+        else:
+            with open(shots_cluster.root / "source", "w+b") as source:
+                source.truncate(6 * MIB)
+                assert os.sendfile(log.fileno(), source.fileno(), 0, 6 * MIB) == 6 * MIB
+        with pytest.raises(OSError, match="quota"):
+            log.write(mmap.mmap(-1, 2 * MIB))
+        assert (mounts[1] / "log").stat().st_size == 6 * MIB
+
+
+@requires_root
+@pytest.mark.parametrize("mode, flags", [("ab", 0), ("wb", os.RWF_APPEND)], ids=["O_APPEND", "RWF_APPEND"])
+def test_appends_with_an_explicit_offset_are_atomic(shots_cluster, mode, flags):
+    with mount_with_page_limit(shots_cluster, 256) as mounts, open(mounts[0] / "log", mode, 0) as log:
+        check_appends_are_atomic(mounts, lambda record: os.pwritev(log.fileno(), [record], 0, flags))

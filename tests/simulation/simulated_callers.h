@@ -29,6 +29,7 @@ class SimulatedCallers final : public CallerInspector {
   Task<SystemCall> FindSystemCall(pid_t id, WaitingRequest) override {
     co_return Find(id) ? Find(id)->call : SystemCall();
   }
+  Task<std::optional<uint64_t>> CountWriteCalls(pid_t) override { co_return std::nullopt; }
   Task<CallLayout> FindReadLayout(pid_t, size_t) override { co_return CallLayout(); }
   Task<std::optional<Buffer>> FindLaterParts(CallPart write, bool, size_t) override {
     ++memory_read_count_;

@@ -1,5 +1,6 @@
 #include "fuse/caller/call_layout.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -59,9 +60,14 @@ CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_co
 
 std::optional<Buffer> ReadLaterParts(const CallPart& part, bool may_be_continuation, size_t request_page_count) {
   CallLayout layout = ReadCallLayout(part.thread_id, CallKind::kWrite, request_page_count);
+  // No part of such a call is joined, so none can be mistaken for a first part.
+  if (layout.length > kMaxIoBytes) return Buffer();
+  // An append ignores the call's offset.
+  if ((part.open_flags & O_APPEND) != 0 || (layout.call.flags & RWF_APPEND) != 0) layout.call.offset.reset();
   const std::vector<size_t> indexes = layout.ListPossibleIndexes(part.range);
-  if (indexes.empty() || (may_be_continuation ? indexes.back() : indexes.front()) > 0) return std::nullopt;
-  if (layout.length == part.range.length) return Buffer();
+  if (indexes.empty()) return std::nullopt;
+  if (indexes.front() + 1 == layout.part_lengths.size()) return Buffer();
+  if ((may_be_continuation ? indexes.back() : indexes.front()) > 0) return std::nullopt;
   rlimit limit{};
   // The kernel shortens a call that would pass the caller's limit on file sizes.
   if (prlimit(part.thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0 ||

@@ -39,7 +39,8 @@ std::vector<size_t> ComputePartLengths(std::span<const iovec> buffers, size_t re
 bool MayFillRequest(const SystemCall& call, uint64_t request_bytes, size_t request_page_count, size_t page_bytes);
 // The thread's current call, with parts only if it is of `kind`. It blocks as ReadSystemCall does.
 CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_count);
-// The bytes that follow the write `part` in its call. Empty unless `part` is certain to be the call's first.
+// The bytes to commit with the write `part`: the rest of its call if it is certain to be the first part, and none if it
+// is the last or its call exceeds kMaxIoBytes. Returns nullopt if parts may follow that resemble a first one.
 std::optional<Buffer> ReadLaterParts(const CallPart& part, bool may_be_continuation, size_t request_page_count);
 
 }  // namespace rowan

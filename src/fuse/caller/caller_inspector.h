@@ -67,7 +67,8 @@ class CallerInspector {
   // The call in progress.
   virtual Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) = 0;
   virtual Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) = 0;
-  // As ReadCallLayout and ReadLaterParts.
+  // As ReadWriteCallCount, ReadCallLayout and ReadLaterParts.
+  virtual Task<std::optional<uint64_t>> CountWriteCalls(pid_t thread_id) = 0;
   virtual Task<CallLayout> FindReadLayout(pid_t thread_id, size_t request_page_count) = 0;
   virtual Task<std::optional<Buffer>> FindLaterParts(CallPart write, bool may_be_continuation,
                                                      size_t request_page_count) = 0;

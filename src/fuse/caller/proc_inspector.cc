@@ -129,6 +129,10 @@ Task<bool> ProcInspector::MayHaveSharedWritableMapping(pid_t thread_id, uint64_t
   co_return !is_unmapped;
 }
 
+Task<std::optional<uint64_t>> ProcInspector::CountWriteCalls(pid_t thread_id) {
+  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadWriteCallCount(thread_id); });
+}
+
 Task<BufferMappings> ProcInspector::FindReadBufferMappings(pid_t thread_id) {
   return CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadBufferMappings(thread_id); });
 }

@@ -147,7 +147,8 @@ Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer 
 
 Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
                                    fuse_file_info file) {
-  const CallPart part{fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}};
+  const CallPart part{
+      fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}, file.flags};
   WriteData write{.inode = part.inode, .offset = part.range.offset};
   // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
   if (file.writepage) {

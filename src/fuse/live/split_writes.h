@@ -30,11 +30,17 @@ class SplitWrites {
 
   struct RetainedContinuation : Continuation {
     RetainedRecord record;
+    std::optional<uint64_t> call_count;  // The thread's CountWriteCalls during the last request, if that was read.
+  };
+
+  struct LaterParts {
+    std::optional<Buffer> data;
+    std::optional<uint64_t> call_count;
   };
 
   // As ReadLaterParts, which most writes are too short to need.
-  Task<std::optional<Buffer>> FindLaterParts(CallPart part, bool may_be_continuation);
-  void SetContinuation(const Continuation& continuation);
+  Task<LaterParts> FindLaterParts(CallPart part, bool may_be_continuation, std::optional<uint64_t> previous_call_count);
+  void SetContinuation(const Continuation& continuation, std::optional<uint64_t> call_count);
 
   CallerInspector& inspector_;
   RetainedMemory& memory_;
