@@ -6,6 +6,7 @@
 
 #include "client/client_leases.h"
 #include "client/direct_reader.h"
+#include "client/own_commits.h"
 
 namespace rowan {
 
@@ -112,6 +113,7 @@ class ViewReader {
     floor_raised_.NotifyAll();
   }
   WaitQueue& floor_raised() { return floor_raised_; }
+  OwnCommits& own_commits() { return own_commits_; }
 
  private:
   struct LeasedState;
@@ -134,6 +136,7 @@ class ViewReader {
   View view_;
   Version floor_;
   WaitQueue floor_raised_;
+  OwnCommits own_commits_;
   ReadBarrier* barrier_ = nullptr;
   ReadOverlay* overlay_ = nullptr;
   bool requests_writer_leases_ = false;

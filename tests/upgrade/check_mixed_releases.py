@@ -9,7 +9,10 @@ import pytest
 
 from harness import wait_until
 from harness.network import Network
-from mount_support import expect_errno
+from mount_support import MIB, expect_errno, requires_root
+from test_mount_kernel_state import write_with_repetition
+from test_mount_page_cache import append_bytes
+from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
 
 NODE_HOSTS = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 0, "store-1": 1, "store-2": 2, "gateway-0": 3}
 CLIENT_HOST = 4
@@ -51,3 +54,39 @@ def test_refused_open_keeps_a_running_program_after_a_takeover(shots_cluster, ol
     with subprocess.Popen([program], stdin=subprocess.PIPE), expect_errno(errno.ETXTBSY):
         os.open(program, os.O_RDONLY | os.O_TRUNC)
     assert os.path.getsize(program) == os.path.getsize("/bin/cat")
+
+
+@pytest.fixture
+def old_client(shots_cluster, old_release):
+    """A mount of the previous release. Its `start` method takes it over with this build."""
+    shots_cluster.command_prefix = old_release
+    client = shots_cluster.mount("shots")
+    client.command_prefix = shots_cluster.command_prefix = ()
+    return client
+
+
+@requires_root
+@pytest.mark.parametrize("prefix", [(), pytest.param(
+    ("setpriv", "--bounding-set", "-sys_ptrace"),
+    marks=pytest.mark.xfail(reason="page3-4: the first write of a hidden caller gets EINTR", raises=AssertionError),
+)], ids=["root", "hidden"])
+def test_asynchronous_overwrite_succeeds_after_a_takeover(old_client, prefix):
+    old_client.command_prefix = prefix
+    path = old_client.path / "image"
+    path.write_bytes(b"x" * MIB)
+    write_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV)
+    with open(os.open(path, os.O_RDWR | os.O_DIRECT), "r+b", 0) as file:
+        old_client.start()
+        assert write_buffers(file.fileno(), [bytearray(4096)]) == 4096
+    assert path.read_bytes() == bytes(4096) + b"x" * (MIB - 4096)
+
+
+@pytest.mark.parametrize("flags", [os.O_DIRECT, 0])
+def test_asynchronous_append_overwrites_nothing_after_a_takeover(shots_cluster, old_client, flags):
+    remote_path = shots_cluster.mount("shots").path / "log"
+    with open(os.open(old_client.path / "log", os.O_WRONLY | os.O_CREAT | flags), "wb", 0) as file:
+        file.write(b"first ")
+        append_bytes(remote_path, b"second ")
+        old_client.start()
+        write_with_repetition(create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND), file, b"third")
+    assert remote_path.read_bytes() == b"first second third"

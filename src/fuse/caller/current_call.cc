@@ -2,6 +2,7 @@
 // can read a stack, and the names of its functions vary between kernels.
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -17,6 +18,10 @@ constexpr Duration kLockTimeout = 5ms;
 // An execve may need a notification, which needs a worker too. So the inspections that wait for an execve may occupy
 // only half of the runtime's workers.
 constexpr size_t kMaxInspectionCount = 32;
+// A stack without any of them proves that a write has returned, so inlining or renaming one must not hide the call.
+constexpr auto kWriteFunctions =
+    std::to_array<std::string_view>({"fuse_direct_IO", "__fuse_direct_IO", "fuse_direct_io", "fuse_direct_write_iter",
+                                     "fuse_file_write_iter", "aio_write", "io_write"});
 
 // Both files need a lock that execve takes. Older kernels hold it during the path walk. Newer ones take it only after
 // the last walk, when the process has no other thread any more, and send no kTransfer for that thread meanwhile.
@@ -67,14 +72,14 @@ RequestOrigin ReadRequestOrigin(pid_t thread_id) {
     }
     return false;
   };
-  return {.is_known = !stack.empty(),
+  return {.is_known = stack.find('+') != stack.npos,  // A kernel without symbols shows only addresses.
           .is_permission_check = has("fuse_do_getattr") && has("fuse_permission"),
           .is_revalidation = has("fuse_dentry_revalidate"),
           .is_first_lookup = has("fuse_lookup"),
           .is_of_renamed_entry = (has("do_renameat2") || has("filename_renameat2")) &&
                                  (has("lookup_one_qstr_excl") || has("__lookup_hash")) && !has("ovl_lookup"),
           .is_of_truncation = has("do_truncate"),
-          .is_of_write = has("fuse_direct_IO") || has("fuse_file_write_iter")};
+          .is_of_write = std::ranges::any_of(kWriteFunctions, has)};
 }
 
 }  // namespace

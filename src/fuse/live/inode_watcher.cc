@@ -23,6 +23,8 @@ constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRefreshRetryDelay = 4ms;
 constexpr Duration kMaxOpenRetryDelay = 128ms;
 constexpr Duration kOpenRetryPause = 5s;
+// For the result of an own commit that a poll's answer has overtaken.
+constexpr Duration kOwnResultTimeout = 250ms;
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
@@ -164,6 +166,7 @@ void InodeWatcher::RemoveHandle(InodeId id, uint64_t handle) {
 
 Task<Status> InodeWatcher::RunChange(InodeId id, Task<Status> change) {
   absl::Cleanup on_failure = [&] {
+    client_.reader().own_commits().ForgetVersions();
     if (const auto found = inodes_.find(id); found != inodes_.end()) RequestRefresh(found->second);
   };
   const Status status = co_await change;
@@ -334,6 +337,13 @@ Task<bool> InodeWatcher::Refresh(OpenInode& inode) {
     if (answer.ok()) attributes = *answer;
   } else {
     attributes = co_await reader.PeekAttributes(query);
+  }
+  // The version of a commit without a result would count as another host's, and cause a drop of the pages.
+  if (attributes && usage.is_readable && usage.is_writable && !CanWatch()) {
+    const TimePoint deadline = runtime_.Now() + kOwnResultTimeout;
+    while (reader.own_commits().HasPendingResult(attributes->content_version) && runtime_.Now() < deadline) {
+      co_await runtime_.Sleep(kMinRetryDelay);
+    }
   }
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage);

@@ -42,7 +42,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
                    return connection.InvalidateContent(nodes.GetNode(inode), range);
                  }),
       page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this), client.retained_memory(),
-                  std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_)),
+                  std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_), &client.reader()),
       moved_directories_(connection.runtime(), connection.inspector()),
       pending_truncations_(connection.runtime(), *client.retained_memory()),
       kernel_permissions_(connection, nodes, client),

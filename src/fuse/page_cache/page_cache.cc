@@ -28,6 +28,9 @@ constexpr size_t kMaxParallelProbeCount = 16;
 constexpr int kMaxDropRepetitionCount = 3;
 // Further ranges are merged into one.
 constexpr size_t kMaxOutgrownRangeCount = 256;
+// For the submitter of an asynchronous write to be seen asleep outside that call.
+constexpr Duration kSubmitterTimeout = 1s;
+constexpr int kMaxSubmitterInspectionCount = 100;
 
 bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {
   return std::ranges::any_of(ranges, [&](ByteRange range) { return offset - range.offset < range.length; });
@@ -51,6 +54,23 @@ Task<bool> ToleratesReadError(Kernel& kernel, CallPart read) {
   if (inspector.IsWaitingForPage(thread_id)) co_return true;
   co_return !read.IsOfExecutedProgram() &&
       (co_await inspector.FindSystemCall(thread_id, WaitingRequest::kOther)).kind == CallKind::kSplice;
+}
+
+// Whether the thread has left the call that has sent an unanswered write. The kernel allows that only for a write that
+// ends within its size, and so not for an append. The stack of a running thread proves nothing.
+Task<bool> HasSubmitterReturned(Kernel& kernel, pid_t thread_id) {
+  CallerInspector& inspector = kernel.inspector();
+  const TimePoint deadline = kernel.runtime().Now() + kSubmitterTimeout;
+  for (int count = 0; count < kMaxSubmitterInspectionCount && kernel.runtime().Now() < deadline;) {
+    co_await kernel.runtime().Sleep(ThreadProgress::kPollInterval);
+    const std::optional<Duration> run_time = inspector.FindRunTime(thread_id);
+    if (!run_time) co_return false;
+    if (run_time != Duration::max()) continue;
+    ++count;
+    const RequestOrigin origin = co_await inspector.FindRequestOrigin(thread_id);
+    if (origin.is_known && !origin.is_of_write && inspector.FindRunTime(thread_id) == Duration::max()) co_return true;
+  }
+  co_return false;
 }
 
 bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
@@ -141,6 +161,12 @@ struct PageCache::File : KernelInode {
   RetainedRecord record;
   // No cached page is older.
   Version page_version;
+  Version page_floor;  // Every cached page was read with at least this floor.
+  // A write has failed or was cancelled, so its commit may be missing from the pages.
+  bool has_failed_write = false;
+  // A predecessor of release 0.3 has retained no sizes, so that any offset may be that of an append.
+  bool has_unknown_sizes = false;
+  size_t unknown_size_write_count = 0;  // Of the running writes that began with `has_unknown_sizes`.
   // No page from here on is cached or being read.
   uint64_t page_end_offset = 0;
   uint64_t started_read_count = 0;
@@ -157,12 +183,13 @@ struct PageCache::File : KernelInode {
 };
 
 PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory,
-                     CurrencyChecker is_content_current)
+                     CurrencyChecker is_content_current, ViewReader* reader)
     : kernel_(kernel),
       nodes_(nodes),
       fetch_attributes_(std::move(fetch_attributes)),
       memory_(memory),
       is_content_current_(std::move(is_content_current)),
+      reader_(reader),
       probe_slots_(kMaxParallelProbeCount),
       closed_files_(kMaxClosedFileCount) {
   for (RetainedRecord& record : TakeInheritedRecords(memory, RecordKind::kKernelSize)) {
@@ -199,6 +226,7 @@ std::shared_ptr<PageCache::File> PageCache::FindOrAddFile(const Attributes& attr
   file = std::make_shared<File>(FindOrAddClosedFile(attributes), attributes.inode, nodes_.GetNode(attributes.inode));
   file->min_size = std::min(file->size.bytes, attributes.size);
   file->page_version = attributes.content_version;
+  file->page_floor = GetReadFloor();
   file->record = RetainedRecord(memory_, RecordKind::kKernelSize);
   return file;
 }
@@ -216,6 +244,8 @@ void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) 
     file->retained_sizes = file->record.Load<RetainedSizes>();
     file->min_size = file->retained_sizes.min_bytes;
   }
+  file->has_unknown_sizes = file->retained_sizes.max_bytes == kMaxFileBytes;
+  file->page_floor = Version();
   file->size.may_be_smaller = file->was_readable = file->was_opened = file->needs_probe = true;
   file->size.max_bytes = file->data_end_offset = file->page_end_offset = kMaxFileBytes;
   file->started_read_count = file->finished_read_count = file->short_read_count = 1;
@@ -428,7 +458,12 @@ Task<Semaphore::Permit> PageCache::LockFile(File& file) {
 }
 
 bool PageCache::HasOutdatedPages(const File& file, const Attributes& attributes) const {
-  return file.page_version < attributes.content_version && !(is_content_current_ && is_content_current_(file.inode));
+  if (file.page_version >= attributes.content_version) return false;
+  if (is_content_current_ && is_content_current_(file.inode)) return false;
+  // A needless drop does harm only if a page can be dirty or pinned.
+  return reader_ == nullptr || file.has_failed_write || !file.HasHandleWithFlags(IsWritable) ||
+         !reader_->own_commits().ContainsVersions(std::max(file.page_version, file.page_floor),
+                                                  attributes.content_version);
 }
 
 Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding) {
@@ -468,7 +503,9 @@ Task<bool> PageCache::DropPagesAndRaiseSize(File& file, Attributes& attributes, 
   const bool has_grown =
       attributes.size > file.size.bytes || (attributes.size == file.size.bytes && file.size.may_be_smaller);
   if (has_grown || drops_pages || (file.size.MayBeLarger() && file.data_end_offset > attributes.size)) {
+    const Version floor = GetReadFloor();
     uint64_t size = co_await DropPages(file, {}, attributes.size, is_binding);
+    file.page_floor = floor;
     // The drop of a dirty page waits for the reply to this host's truncation.
     if (!is_binding && file.HasOutdatedSize(attributes)) size = std::min(size, file.attributes->size);
     if (std::exchange(attributes.size, size) != size) kernel_.InvalidateAttributes(file.node);
@@ -671,14 +708,22 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   const auto file = FindFile(part.inode);
   if (!file) co_return co_await change;
   file->has_parallel_writes = ++file->running_write_count > 1;
+  const size_t unknown_size_count = file->has_unknown_sizes ? 1 : 0;
+  file->unknown_size_write_count += unknown_size_count;
+  absl::Cleanup on_failure = [&] { file->has_failed_write = true; };
   const absl::Cleanup finish = [&] {
     --file->running_write_count;
+    file->unknown_size_write_count -= unknown_size_count;
+    if (file->GetMaxSize() < kMaxFileBytes) file->has_unknown_sizes = false;
     file->first_refusal_time.reset();
     // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
     file->outgrown_sizes.clear();
     file->RetainSizes();
   };
-  ROWAN_CO_RETURN_IF_ERROR(co_await change);
+  if (const Status status = co_await change; !status.ok()) {
+    if (status.code == ErrorCode::kInterrupted) std::move(on_failure).Cancel();
+    co_return status;
+  }
   file->refused_write_offset.reset();
   // The kernel may have read the range again since it has dropped it, and older kernels do not drop it at all.
   if (file->page_end_offset > range.offset && file->min_size > range.offset) {
@@ -686,6 +731,7 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
     co_await DropPages(*file, range);
   }
   co_await PrepareExtension(part.inode, range.offset + range.length, part.thread_id);
+  std::move(on_failure).Cancel();
   co_return Status{};
 }
 
@@ -715,8 +761,11 @@ void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
 Task<Status> PageCache::RefuseAmbiguousWrite(CallPart part) {
   const auto file = FindFile(part.inode);
   if (!file) co_return Status{};
+  const bool is_overwrite =
+      file->unknown_size_write_count > 0 && co_await HasSubmitterReturned(kernel_, part.thread_id);
   const std::string link = co_await kernel_.FindInodeLink(file->node, part.thread_id);
   ROWAN_CO_RETURN_IF_ERROR(co_await SetKernelSize(file, link, /*has_inode_lock=*/true));
+  if (is_overwrite) co_return Status{};
   // If the kernel's size cannot be lowered, every repetition would be refused.
   const bool is_repetition = std::exchange(file->refused_write_offset, part.range.offset) == part.range.offset;
   co_return is_repetition && file->size.MayBeLarger() ? Status{} : MakeError(ErrorCode::kInterrupted);

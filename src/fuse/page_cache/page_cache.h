@@ -19,6 +19,7 @@
 #include "base/buffer.h"
 #include "base/lru_cache.h"
 #include "client/retained_memory.h"
+#include "client/view_reader.h"
 #include "fuse/live/node_map.h"
 #include "fuse/page_cache/pending_replies.h"
 #include "runtime/synchronization.h"
@@ -33,7 +34,7 @@ class PageCache {
   using CurrencyChecker = std::function<bool(InodeId)>;
 
   PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory = nullptr,
-            CurrencyChecker is_content_current = nullptr);
+            CurrencyChecker is_content_current = nullptr, ViewReader* reader = nullptr);
   ~PageCache();
 
   // Call it before any reply that has `attributes`.
@@ -69,7 +70,7 @@ class PageCache {
   // size.
   void RecordWriterReturn(InodeId inode, pid_t thread_id);
   // For a hidden write that may have RWF_APPEND, and whose offset is not the end of the file. kInterrupted, after which
-  // the kernel has the file's size for the repetition.
+  // the kernel has the file's size for the repetition. A write that is proven to be no append is not refused.
   Task<Status> RefuseAmbiguousWrite(CallPart part);
   // Call it before a truncation through a handle, which may be the kernel's own: after a failed asynchronous write, it
   // truncates the file to its cached size. Such a request never commits. It gets kInterrupted, or the result has the
@@ -152,6 +153,8 @@ class PageCache {
   Task<> RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised);
   Task<Semaphore::Permit> LockFile(File& file);
   bool HasOutdatedPages(const File& file, const Attributes& attributes) const;
+  // No later read has an older version.
+  Version GetReadFloor() const { return reader_ != nullptr ? reader_->floor() : Version(); }
   // These five require LockFile.
   Task<bool> RecordSmallerSize(File& file, uint64_t size);
   // Returns whether it has raised the size. It lowers that of `attributes` if a truncation interferes.
@@ -173,6 +176,7 @@ class PageCache {
   AttributeFetcher fetch_attributes_;
   RetainedMemory* const memory_;
   CurrencyChecker is_content_current_;
+  ViewReader* const reader_;                           // Of the pages. It may be null.
   std::map<InodeId, RetainedRecord> inherited_sizes_;  // Until RestoreHandle.
   std::map<InodeId, std::shared_ptr<File>> open_files_;
   std::multiset<InodeId> size_changes_;
