@@ -345,3 +345,8 @@ def test_write_is_atomic_after_a_call_that_is_not_joined(shots_cluster, first_ca
 def test_appends_with_an_explicit_offset_are_atomic(shots_cluster, mode, flags):
     with mount_with_page_limit(shots_cluster, 256) as mounts, open(mounts[0] / "log", mode, 0) as log:
         check_appends_are_atomic(mounts, lambda record: os.pwritev(log.fileno(), [record], 0, flags))
+
+
+def test_oversized_call_with_the_append_flag_overwrites_nothing(mounts):
+    with open(mounts[0] / "log", "wb", 0) as log:
+        race_appends(mounts, lambda record: os.pwritev(log.fileno(), [record], 0, os.RWF_APPEND), 10 * MIB)

@@ -178,7 +178,9 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
 Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool is_deferred, Buffer data) {
   const auto open_file = FindOpenFile(write.inode.value());
   const pid_t thread_id = part.thread_id;
-  const bool may_be_at_end = page_cache_.MayBeKernelSize(write.inode, write.offset);
+  const bool has_append_handle = write.is_append;
+  const bool may_continue_append = open_file->TakeAppendOffset() == write.offset && !has_append_handle;
+  const bool may_be_at_end = may_continue_append || page_cache_.MayBeKernelSize(write.inode, write.offset);
   const bool is_ambiguous = may_be_at_end && !write.is_append;
   Status status = MakeError(ErrorCode::kConflict);
   if (is_ambiguous && client_.feature_version() >= kFeatureVersion4) {
@@ -199,11 +201,13 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
     }
   }
   const uint64_t kernel_end_offset = write.offset + data.size();
+  const bool may_have_append_flag = !has_append_handle && (status.ok() || write.is_append);
   if (status.code == ErrorCode::kConflict) {
     status = co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
   }
   RecordRefusal(status);
   ROWAN_CO_RETURN_IF_ERROR(status);
+  if (may_have_append_flag) open_file->set_append_offset(kernel_end_offset);
   // The kernel would crop a mapped store to an append that has followed another host's.
   if (write.is_append && open_file->write_end_offset() > kernel_end_offset) {
     co_await page_cache_.PrepareReadReply(write.inode, open_file->write_end_offset());
