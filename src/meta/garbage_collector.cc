@@ -77,8 +77,9 @@ Task<Result<bool>> GarbageCollector::PurgeDeletedSnapshots() {
     ROWAN_CO_ASSIGN_OR_RETURN(const auto remaining_spaces, co_await shard_.RunQuery(measure_space));
     for (const auto& [volume, space] : spaces) {
       const auto found = remaining_spaces.find(volume);
-      if (found == remaining_spaces.end() || found->second.deleted_snapshot_count >= space.deleted_snapshot_count)
+      if (found == remaining_spaces.end() || found->second.deleted_snapshot_count >= space.deleted_snapshot_count) {
         continue;
+      }
       LogWarning(
           "the stores are full, so the snapshots of volume {} that were deleted over {:.0f} s ago have been purged",
           volume, ConvertToSeconds(min_age));

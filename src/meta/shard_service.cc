@@ -385,8 +385,9 @@ template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleBackupQuery(const PeerIdentity& /*peer*/,
                                                                          Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  if (std::is_same_v<Request, ReadMirrorPageRequest>)
+  if (std::is_same_v<Request, ReadMirrorPageRequest>) {
     ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
+  }
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
 }
 

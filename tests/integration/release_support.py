@@ -39,7 +39,8 @@ def start_job(mount_points, script, *options):
     prefix = [word for path in mount_points for word in (ROWAN_BINARY, "release", "exec", path, *options, "--")]
     job = subprocess.Popen([*prefix, "bash", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                            stderr=subprocess.STDOUT, text=True, bufsize=1)
-    assert job.stdout.readline() == "started\n"
+    # Unbuffered, because `communicate` does not return what `readline` has read ahead.
+    assert os.read(job.stdout.fileno(), len("started\n")) == b"started\n"
     return job
 
 

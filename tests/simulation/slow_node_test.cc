@@ -1,4 +1,6 @@
 // An open-loop load, in virtual time, while the network of some nodes is slow.
+#include <gtest/gtest-spi.h>
+
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/session_limits.h"
 #include "simulation/scenario.h"
@@ -15,9 +17,11 @@ class SlowNodeTest : public ScenarioTest {
   };
 
   // A client of each of three gateways overwrites a file, and reads the file of the next one.
-  void StartLoad(Duration arrival_interval = 10ms) {
+  void StartLoad(Duration arrival_interval = 10ms, uint64_t seed = 1) {
     load_.Cancel();
-    StartCluster({.gateway_count = 3, .configure = [](NodeConfig& config) { config.gateway.payload.cache_bytes = 0; }});
+    StartCluster({.seed = seed, .gateway_count = 3, .configure = [](NodeConfig& config) {
+                    config.gateway.payload.cache_bytes = 0;
+                  }});
     cluster_->simulator().SetNetworkLatency(1ms);
     std::vector<std::pair<SimulatedClient*, InodeId>> writers;
     for (const std::string& name : cluster_->ListNodes(NodeKind::kGateway)) {
@@ -159,6 +163,19 @@ TEST_F(SlowNodeTest, PacketLossAtAllGatewaysMovesNoLeaderOrSession) {
   MeasureAfter(0s, 20s);
   EXPECT_EQ(cluster_->GetMetric("raft_elections_total"), election_count);
   EXPECT_EQ(cluster_->GetMetric("client_slow_servers_total"), 0);
+}
+
+// Expected to fail (KB48): with a few seeds, equal loss at all gateways makes one of them look slow.
+TEST_F(SlowNodeTest, PacketLossAtAllGatewaysMovesNoSessionWithAnySeed) {
+  uint64_t move_count = 0;
+  // The search begins at a seed that has shown it, and goes on in case a change has shifted that seed's schedule.
+  for (uint64_t seed = 135; seed <= 1000 && move_count == 0; ++seed) {
+    StartLoad(/*arrival_interval=*/10ms, seed);
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kGateway)) SetPacketLoss(name, 5);
+    cluster_->RunFor(20s);
+    move_count = cluster_->GetMetric("client_slow_servers_total");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 0), "move_count");
 }
 
 TEST_F(SlowNodeTest, DeepQueueBehindADelayedWriteStaysWithinTheShardsResults) {

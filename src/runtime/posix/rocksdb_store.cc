@@ -45,8 +45,9 @@ Status ConvertStatus(const rocksdb::Status& status, std::string_view directory) 
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIoError;
   if (status.IsIncomplete()) return MakeError(ErrorCode::kWouldBlock);
-  if (status.IsCorruption() || status.IsPathNotFound() || IsFileUnreadable(status, directory))
+  if (status.IsCorruption() || status.IsPathNotFound() || IsFileUnreadable(status, directory)) {
     code = ErrorCode::kCorrupt;
+  }
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
   return MakeError(code, "key-value store {:?}: {}", directory, status.ToString());
 }

@@ -124,8 +124,9 @@ class SliceBuilder {
     uncovered_extents.reserve(chunk.extents.size());
     for (const ChunkExtent& extent : chunk.extents) {
       const SliceExtent& entry = slice_.extents.emplace_back(DescribeExtent(index, extent, /*is_live=*/true));
-      if (!volume_.map.history().IsCovered(entry.stamp) && !IsShared(entry.utilization))
+      if (!volume_.map.history().IsCovered(entry.stamp) && !IsShared(entry.utilization)) {
         uncovered_extents.push_back(entry.extent);
+      }
     }
     slice_.version = std::max(slice_.version, chunk.version);
     slice_.has_fragmented_chunk |= CountMergeableExtents(uncovered_extents) >= kMaxUnfragmentedExtents;
