@@ -6,6 +6,8 @@
 - **Cause:** A request does not show the flag, so the mount inspects only calls whose offset may be the kernel's size. The
   first part had raised that size past the offset of the second, which was therefore taken for an overwrite.
 - **Fix:** The end of a request that was committed at the end of the file counts as a possible offset of an append too.
-- **Limit:** That offset is not retained, so a restart of the serving process between two parts of such a call loses it.
+  It is retained, because the serving process may be replaced between two parts.
 - **Cost:** At most one more refused commit and inspection, for a write that starts at that offset and is no append.
-- **Test:** `test_oversized_call_with_the_append_flag_overwrites_nothing`.
+  Each write at the end of a file without `O_APPEND` stores the file's retained record.
+- **Tests:** `test_oversized_call_with_the_append_flag_overwrites_nothing`,
+  `test_call_with_the_append_flag_overwrites_nothing_during_takeovers`.

@@ -350,3 +350,15 @@ def test_appends_with_an_explicit_offset_are_atomic(shots_cluster, mode, flags):
 def test_oversized_call_with_the_append_flag_overwrites_nothing(mounts):
     with open(mounts[0] / "log", "wb", 0) as log:
         race_appends(mounts, lambda record: os.pwritev(log.fileno(), [record], 0, os.RWF_APPEND), 10 * MIB)
+
+
+def test_call_with_the_append_flag_overwrites_nothing_during_takeovers(shots_cluster):
+    clients = [shots_cluster.mount("shots") for _ in range(2)]
+
+    def append_during_takeover(record):
+        lengths = []
+        run_concurrently(clients[0].start, lambda: lengths.append(os.pwritev(log.fileno(), [record], 0, os.RWF_APPEND)))
+        return lengths[0]
+
+    with open(clients[0].path / "log", "wb", 0) as log:
+        race_appends([client.path for client in clients], append_during_takeover, 32 * MIB)

@@ -179,7 +179,7 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
   const auto open_file = FindOpenFile(write.inode.value());
   const pid_t thread_id = part.thread_id;
   const bool has_append_handle = write.is_append;
-  const bool may_continue_append = open_file->TakeAppendOffset() == write.offset && !has_append_handle;
+  const bool may_continue_append = !has_append_handle && open_file->MayContinueAppend(write.offset);
   const bool may_be_at_end = may_continue_append || page_cache_.MayBeKernelSize(write.inode, write.offset);
   const bool is_ambiguous = may_be_at_end && !write.is_append;
   Status status = MakeError(ErrorCode::kConflict);
@@ -196,6 +196,7 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
     if (call.kind == CallKind::kUnknown && is_ambiguous) {
       status = co_await WriteHiddenCallAtEnd(thread_id, write, is_deferred, data);
       if (status.code == ErrorCode::kConflict) {
+        open_file->SetLastAppend(std::nullopt);
         ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefuseAmbiguousWrite(part));
       }
     }
@@ -207,7 +208,8 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
   }
   RecordRefusal(status);
   ROWAN_CO_RETURN_IF_ERROR(status);
-  if (may_have_append_flag) open_file->set_append_offset(kernel_end_offset);
+  const ByteRange kernel_range{write.offset, kernel_end_offset - write.offset};
+  open_file->SetLastAppend(may_have_append_flag ? std::optional(kernel_range) : std::nullopt);
   // The kernel would crop a mapped store to an append that has followed another host's.
   if (write.is_append && open_file->write_end_offset() > kernel_end_offset) {
     co_await page_cache_.PrepareReadReply(write.inode, open_file->write_end_offset());

@@ -65,6 +65,18 @@ void OpenFile::RetainState() {
   state_.failure = failure;
 }
 
+void OpenFile::SetLastAppend(std::optional<ByteRange> range) {
+  if (std::exchange(state_.last_append, range) || range) RetainState();
+}
+
+bool OpenFile::MayContinueAppend(uint64_t offset) const {
+  const std::optional<ByteRange>& range = state_.last_append;
+  if (!range) return false;
+  // The kernel repeats the last request if the predecessor has not replied to it.
+  return offset == range->offset + range->length ||
+         (offset == range->offset && client_.mutation_journal().HasInheritedMutation());
+}
+
 void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
   state_.handles[handle] = is_writable;
   RetainState();

@@ -68,11 +68,10 @@ class OpenFile {
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
   // Of the last successful Write. The volume chooses it for an append.
   uint64_t write_end_offset() const { return write_end_offset_; }
-  // Where the last request has ended, if its call may have RWF_APPEND. The call's next part has that offset, even if
-  // the kernel's size has grown since. An append holds the inode's exclusive lock, so no other write comes between
-  // them.
-  void set_append_offset(uint64_t offset) { append_offset_ = offset; }
-  std::optional<uint64_t> TakeAppendOffset() { return std::exchange(append_offset_, std::nullopt); }
+  // The kernel's range of the last request, if its call may have RWF_APPEND. The call's next part starts at its end,
+  // even if the kernel's size has grown since. An append holds the inode's exclusive lock, so no write comes between.
+  void SetLastAppend(std::optional<ByteRange> range);
+  bool MayContinueAppend(uint64_t offset) const;
   // As in VolumeClient.
   Task<Status> Flush() { return client_.Flush(inode()); }
 
@@ -133,6 +132,7 @@ class OpenFile {
     std::map<uint64_t, ErrorCode> page_write_errors;  // By handle.
     LockList lock_ranges;                             // What each of `lock_handles` may hold, always as kShared.
     std::vector<FileLock> pending_unlocks;            // In order.
+    std::optional<ByteRange> last_append;
   };
 
   // Call it after each change of `state_`.
@@ -163,7 +163,6 @@ class OpenFile {
   bool has_shown_setgid_ = false;
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
-  std::optional<uint64_t> append_offset_;
   UnclosedWriters unclosed_writers_{inspector_};
   EmptyFileHolders empty_file_holders_;  // Valid while `awaits_first_data_`.
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
