@@ -115,7 +115,7 @@ Task<bool> AttributeResolver::IsRenameRace(pid_t thread_id) {
 }
 
 // Any lookup of an inode that such a caller has just found under another name may be a rename's. It is refused so that
-// the kernel repeats the call exactly once, which no call minds.
+// the kernel repeats the call, which it does only once.
 Task<bool> AttributeResolver::MayBeHiddenRenameRace(Name name, InodeId inode, TimePoint start_time,
                                                     bool may_be_cached) {
   const auto is_recent = [start_time](const HiddenLookup* lookup) {
@@ -127,11 +127,16 @@ Task<bool> AttributeResolver::MayBeHiddenRenameRace(Name name, InodeId inode, Ti
     co_return true;
   }
   bool is_refused = false;
-  if (const HiddenLookup* const previous = hidden_lookups_.Find(inode); is_recent(previous) && previous->name != name) {
+  const HiddenLookup* const parent = hidden_lookups_.Find(name.first);
+  const TimePoint parent_refusal_time = parent != nullptr ? parent->refusal_time : TimePoint::min();
+  const HiddenLookup* const previous = hidden_lookups_.Find(inode);
+  const TimePoint refusal_time = std::max(parent_refusal_time, previous ? previous->refusal_time : TimePoint::min());
+  // A lookup from before the refusal of an ancestor is not part of the repeated call, which has no attempt left.
+  if (is_recent(previous) && previous->name != name && previous->time >= parent_refusal_time) {
     const Result<Attributes> source = co_await reader_.RunQuery(std::apply(MakePathLookup, previous->name));
     is_refused = !source.ok() || source->inode != inode;
   }
-  hidden_lookups_.Insert(inode, {name, runtime_.Now()});
+  hidden_lookups_.Insert(inode, {name, runtime_.Now(), is_refused ? runtime_.Now() : refusal_time});
   // With the kernel's cache, no permission check need precede the repeated call, which must not be refused.
   if (is_refused && may_be_cached && !uses_kernel_cache_) hidden_refusals_.Insert(name.first, {name, runtime_.Now()});
   co_return is_refused;

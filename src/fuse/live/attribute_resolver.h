@@ -61,6 +61,7 @@ class AttributeResolver {
   struct HiddenLookup {
     Name name;
     TimePoint time;
+    TimePoint refusal_time = TimePoint::min();  // Of the last refused lookup of the inode or of an ancestor.
   };
 
   // The reference is valid until the next suspension.

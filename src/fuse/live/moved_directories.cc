@@ -52,7 +52,7 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, InodeId
     // A second first lookup proves that the move has failed.
     const bool needs_alias = is_below_alias || (is_repeated && last->is_first_lookup);
     lookups_.Insert(thread_id, {parent, directory, runtime_.Now(), /*is_first_lookup=*/true, needs_alias});
-    if (is_repeated) parents_.Insert(directory, InodeId());
+    parents_.Insert(directory, InodeId());
     co_return needs_alias;
   }
   // The revalidated entry may be an alias, or another directory's. A first lookup then follows.
@@ -70,7 +70,9 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, InodeId
 fuse_entry_param MovedDirectories::MakeAliasEntry(NodeMap nodes, InodeId parent, const Attributes& directory) const {
   fuse_entry_param entry = MakeEntry(directory, nodes.GetAliasNode(directory.inode), 0);
   // The kernel may still have the alias under another parent. From Linux 5.14 on, a new generation replaces it.
-  entry.generation = static_cast<uint32_t>(absl::HashOf(parent, rename_epoch_));
+  // That fails any call that uses the old one with EIO, so a rename of another directory must not change it.
+  const uint64_t rename_count = rename_counts_[directory.inode.value() % rename_counts_.size()];
+  entry.generation = static_cast<uint32_t>(absl::HashOf(parent, rename_epoch_, rename_count));
   return entry;
 }
 
@@ -85,7 +87,7 @@ void MovedDirectories::RecordMutation(const Operation& operation, const Mutation
   if (rename != nullptr) {
     // The kernel may have moved the alias instead.
     parents_.Erase(result.attributes->inode);
-    ++rename_epoch_;
+    ++rename_counts_[result.attributes->inode.value() % rename_counts_.size()];
   } else if (const auto* creation = std::get_if<CreateInode>(&operation)) {
     parents_.Insert(result.attributes->inode, creation->directory);
   }

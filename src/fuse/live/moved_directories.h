@@ -11,6 +11,8 @@
 
 #include <sys/types.h>
 
+#include <array>
+
 #include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/device/replies.h"
@@ -47,8 +49,10 @@ class MovedDirectories {
   // By directory, the parent under which the kernel has it, or InodeId() amid a move. A match saves the inspection of
   // the caller.
   LruCache<InodeId, InodeId> parents_;
-  // Changes whenever the kernel may have moved an alias, and differs from the values of the mount's earlier processes.
+  // Changes with each exchange, which may move any alias, and differs from the values of the mount's earlier processes.
   uint64_t rename_epoch_;
+  // By inode id modulo the size, the other renames, with which the kernel may have moved that directory's alias.
+  std::array<uint32_t, 1024> rename_counts_{};
 };
 
 }  // namespace rowan

@@ -1,0 +1,134 @@
+"""Paths stay usable after another host has renamed several of their components, or one of them repeatedly."""
+
+import collections
+import errno
+import os
+import random
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness import ROWAN_BINARY, wait_until
+from mount_support import requires_root
+
+pytestmark = requires_root
+
+
+@pytest.fixture
+def shots_cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2)
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+@pytest.fixture
+def namespaced_mounts(shots_cluster):
+    """A mount in its own PID namespace, which gets no thread id for the test's calls, and another host's mount."""
+    path = shots_cluster.root / "namespaced.mount"
+    path.mkdir()
+    options = ["--foreground", "--config", shots_cluster.config, "--state-directory", path.with_suffix(".state")]
+    process = subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path, *options])
+    try:
+        wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
+        yield path, shots_cluster.mount("shots").path
+    finally:
+        subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", path], check=False)
+        process.kill()
+        process.wait()
+
+
+def test_directory_can_be_renamed_after_remote_move_and_return(mounts):
+    local, remote = mounts
+    for name in ("queued", "running", "done", "queued/job"):
+        (local / name).mkdir()
+    (local / "queued/job/status").write_text("new")
+    (remote / "queued/job").rename(remote / "running/job")
+    assert (local / "running/job/status").read_text() == "new"
+    (remote / "running/job").rename(remote / "queued/job")
+    (local / "queued/job").rename(local / "done/job")
+    assert (remote / "done/job/status").read_text() == "new"
+
+
+@pytest.mark.parametrize("subdirectory", ["", "frames"], ids=["child", "descendant"])
+def test_hidden_caller_reads_renamed_file_in_renamed_directory(namespaced_mounts, subdirectory):
+    local, remote = namespaced_mounts
+    directory = remote / "job.tmp" / subdirectory
+    directory.mkdir(parents=True)
+    (directory / "frame.tmp").write_text("content")
+    (local / "job.tmp" / subdirectory / "frame.tmp").stat()
+    (directory / "frame.tmp").rename(directory / "frame")
+    (remote / "job.tmp").rename(remote / "job")
+    assert (local / "job" / subdirectory / "frame").read_text() == "content"
+
+
+def test_hidden_caller_renames_between_two_renamed_directories(namespaced_mounts):
+    local, remote = namespaced_mounts
+    for name in ("source", "target"):
+        (remote / f"{name}.tmp").mkdir()
+        (remote / f"{name}.tmp/frame").touch()
+        (local / f"{name}.tmp").stat()
+        (remote / f"{name}.tmp").rename(remote / name)
+    (local / "source/frame").rename(local / "target/frame")
+    assert not os.listdir(remote / "source")
+
+
+def test_moved_directory_stays_open_after_unrelated_rename(mounts):
+    local, remote = mounts
+    for name in ("other", "outer/inner"):
+        (local / name).mkdir(parents=True)
+    (local / "outer/scene").touch()
+    inner = os.open(local / "outer/inner", os.O_RDONLY)
+    (remote / "outer/inner").rename(remote / "inner")
+    (remote / "outer").rename(remote / "inner/outer")
+    outer = os.open("outer", os.O_RDONLY, dir_fd=inner)  # Below its former child, so the kernel gets an alias node.
+    try:
+        (local / "other").rename(local / "renamed")
+        os.stat("outer", dir_fd=inner)
+        assert os.listdir(outer) == ["scene"]
+    finally:
+        os.close(outer)
+        os.close(inner)
+
+
+def count_errors_beside_unrelated_renames(mounts, duration):
+    """Moves and reads nested directories through both `mounts` for `duration` seconds. Returns a count by errno."""
+    parents = dict.fromkeys(range(6))
+    generator, error_counts = random.Random(1), collections.Counter()
+
+    def get_path(index):
+        return "" if index is None else os.path.join(get_path(parents[index]), f"d{index}")
+
+    def rename_unrelated_directory():
+        while time.monotonic() < deadline:
+            os.rename(mounts[0] / "left/other", mounts[0] / "right/other")
+            os.rename(mounts[0] / "right/other", mounts[0] / "left/other")
+
+    for name in ("left", "right", "left/other", *map(get_path, parents)):
+        (mounts[0] / name).mkdir()
+        (mounts[0] / name / "file").write_text("content")
+    descriptors = [os.open(mounts[0] / get_path(index), os.O_RDONLY) for index in parents]
+    deadline = time.monotonic() + duration
+    renamer = threading.Thread(target=rename_unrelated_directory)
+    renamer.start()
+    while time.monotonic() < deadline:
+        root, index, parent = (generator.choice(values) for values in (mounts, [*parents], [None, *parents]))
+        try:
+            if generator.random() < 0.5 and parent != parents[index] and f"d{index}" not in get_path(parent):
+                os.rename(root / get_path(index), root / get_path(parent) / f"d{index}")
+                parents[index] = parent
+            else:
+                (root / get_path(index) / "file").read_text()
+        except OSError as error:
+            error_counts[errno.errorcode[error.errno]] += 1
+    renamer.join()
+    for descriptor in descriptors:
+        os.close(descriptor)
+    return error_counts
+
+
+@pytest.mark.xfail(reason="lock3-5: two moved directories use both attempts of a call", raises=AssertionError,
+                   strict=False)
+def test_nested_moved_directories_work_beside_unrelated_renames(mounts):
+    assert not count_errors_beside_unrelated_renames(mounts, duration=8)
