@@ -10,7 +10,7 @@
 - **Fix:** A call above 4 MiB, a splice, a submission and a certain last part leave no such assumption. Otherwise it ends
   when the thread's count of write calls (`syscw`) changes. The offset of an append is ignored. Counting the call's bytes
   was rejected: a call can end early without a request, and a wrong count would commit bytes that nobody wrote.
-- **Limit:** If the inspection of a call's last request fails, or `RLIMIT_FSIZE` shortens the call, the one call that
-  follows it can still be committed in parts. So can all that follow, on a kernel without `/proc/TID/io`.
+- **Limit:** If the inspection of a call's last request times out, the one call that follows it can still be committed
+  in parts. So can all that follow an unjoined call of up to 4 MiB, on a kernel without `/proc/TID/io`.
 - **Cost:** One more read of `/proc` for each full request that may continue an unjoined call.
 - **Tests:** `test_write_is_atomic_after_a_call_that_is_not_joined`, `test_appends_with_an_explicit_offset_are_atomic`.

@@ -306,12 +306,12 @@ def check_appends_are_atomic(mounts, append_record):
     assert [length for length in race_appends(mounts, append_record, 2 * MIB) if length % (2 * MIB)] == []
 
 
-def write_up_to_size_limit(file, limit_bytes):
+def write_up_to_size_limit(file, length):
     """The mount does not join a call that RLIMIT_FSIZE shortens, and does not see which request is its last."""
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limits[1]))
+    resource.setrlimit(resource.RLIMIT_FSIZE, (file.tell() + length, limits[1]))
     try:
-        assert file.write(mmap.mmap(-1, limit_bytes + MIB)) == limit_bytes
+        assert file.write(mmap.mmap(-1, length + MIB)) == length
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
@@ -328,9 +328,8 @@ def test_write_is_atomic_after_a_call_that_is_not_joined(shots_cluster, first_ca
             assert create_asynchronous_call(IOCB_CMD_PWRITEV)(log.fileno(), [mmap.mmap(-1, 6 * MIB)]) == 6 * MIB
             log.seek(6 * MIB)
         elif first_call == "shortened":
-            write_up_to_size_limit(log, 2 * MIB)
-            for _ in range(2):
-                assert log.write(mmap.mmap(-1, 2 * MIB)) == 2 * MIB
+            assert log.write(mmap.mmap(-1, 5 * MIB)) == 5 * MIB
+            write_up_to_size_limit(log, MIB)
         else:
             with open(shots_cluster.root / "source", "w+b") as source:
                 source.truncate(6 * MIB)

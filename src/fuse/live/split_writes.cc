@@ -31,6 +31,7 @@ Task<SplitWrites::LaterParts> SplitWrites::FindLaterParts(CallPart part, bool ma
   if (may_be_continuation) call_count = co_await inspector_.CountWriteCalls(part.thread_id);
   if (call_count && previous_call_count && call_count != previous_call_count) may_be_continuation = false;
   std::optional<Buffer> data = co_await inspector_.FindLaterParts(part, may_be_continuation, request_page_count_);
+  if (!data && !call_count) call_count = co_await inspector_.CountWriteCalls(part.thread_id);
   co_return {std::move(data), call_count};
 }
 
