@@ -5,7 +5,7 @@ allocate in a read-only file that it had open (access-16).
 
 **Cause.** The shard ignored ACLs for `nobody`, and checked the mode for an allocation.
 
-**Fix.** From feature version 4 the shard accepts what the ACL's mask allows, since the mount has evaluated the entries. An
+**Fix.** From feature version 4 the shard evaluates the ACL for `nobody` (at first it checked only the mask: lock3-3). An
 allocation is sent as a write is.
 
 **Cost.** None.

@@ -121,6 +121,24 @@ def test_squashed_root_has_the_acl_entries_of_nobody(admin_root, squashed_root):
     assert get_errno((squashed_root / "foreign/file").touch) == errno.EACCES
 
 
+def test_squashed_root_removes_capabilities_only_if_the_acl_lets_nobody_write(admin_root, squashed_root):
+    # The ACL entries, and whether they let nobody write.
+    cases = {"u:1001:rwx": False, f"u:{NOBODY_ID}:r,o::rw": False, f"g:{NOBODY_ID}:r,o::rw": False,
+             f"u:{NOBODY_ID}:rw,m::r": False, f"u:{NOBODY_ID}:rw": True, f"g:{NOBODY_ID}:rw": True,
+             "u:1001:r,o::rw": True}
+    calls = {"truncate": lambda path: os.truncate(path, 0),
+             "removexattr": lambda path: os.removexattr(path, CAPABILITY_NAME)}
+    for index, (entries, is_writable) in enumerate(cases.items()):
+        for call_name, call in calls.items():
+            path = admin_root / f"{call_name}-{index}"
+            create_file(path, 0o774, 1000)
+            run("setfacl", "-m", entries, path)
+            os.setxattr(path, CAPABILITY_NAME, CAPABILITY)
+            has_succeeded = get_errno(lambda: call(squashed_root / path.name)) == 0
+            is_removed = CAPABILITY_NAME not in os.listxattr(path)
+            assert (has_succeeded, is_removed) == (is_writable, is_writable), f"{call_name} with {entries}"
+
+
 def test_squashed_root_allocates_in_a_new_read_only_file(admin_root, squashed_root):
     admin_root.chmod(0o777)
     with open(os.open(squashed_root / "sparse", os.O_WRONLY | os.O_CREAT, 0o444), "wb") as file:

@@ -69,6 +69,21 @@ void PosixAcl::SetPermissions(uint32_t mode) {
   }
 }
 
+bool PosixAcl::GrantsAccessToNobody(const Attributes& inode, uint32_t bits) const {
+  const bool is_within_mask = (inode.mode >> 3 & bits) == bits;
+  bool matches_group = false;
+  for (const AclEntry& entry : entries_) {
+    const bool is_granted = (entry.permissions & bits) == bits;
+    if (entry.tag == ACL_USER && entry.id == kNobodyId) return is_granted && is_within_mask;
+    if ((entry.tag == ACL_GROUP_OBJ && inode.group_id == kNobodyId) ||
+        (entry.tag == ACL_GROUP && entry.id == kNobodyId)) {
+      if (is_granted) return is_within_mask;
+      matches_group = true;
+    }
+  }
+  return !matches_group && (inode.mode & bits) == bits;
+}
+
 int PosixAcl::GetModeShift(const AclEntry& entry) const {
   if (entry.tag == ACL_USER_OBJ) return 6;
   if (entry.tag == (IsExtended() ? ACL_MASK : ACL_GROUP_OBJ)) return 3;

@@ -23,6 +23,8 @@ class PosixAcl {
   // The nine permission bits of the mode, whose group class is the mask entry if there is one.
   uint32_t GetPermissions() const;
   void SetPermissions(uint32_t mode);
+  // Whether nobody, whose only group is kNobodyId, has all of `bits` on `inode`, which has another owner.
+  bool GrantsAccessToNobody(const Attributes& inode, uint32_t bits) const;
 
  private:
   struct AclEntry {

@@ -1,5 +1,7 @@
 #include "volume/operations/squash_policy.h"
 
+#include "volume/operations/posix_acl.h"
+
 namespace rowan::volume {
 namespace {
 
@@ -115,15 +117,19 @@ class SquashPolicy {
 
   Status CheckAccess(InodeId inode, uint32_t bits) {
     const auto attributes = FindAttributes(inode);
-    if (!attributes || MayAccess(privilege_, *attributes, bits)) return {};
-    const bool has_acl = volume_.GetReader().AnswerQuery(GetXattrQuery{inode, std::string(kAccessAclName)}).ok();
-    if (MayAccess(privilege_, *attributes, bits, has_acl)) return {};
-    // The group bits are the mask of an entry that may name nobody. The mount has evaluated the entries.
-    if (has_acl && feature_version_ >= kFeatureVersion4 && attributes->user_id != kNobodyId &&
-        (attributes->mode >> 3 & bits) == bits) {
-      return {};
-    }
-    return MakeSquashError(ErrorCode::kPermissionDenied, inode);
+    return !attributes || HasAccess(inode, *attributes, bits) ? Status{}
+                                                              : MakeSquashError(ErrorCode::kPermissionDenied, inode);
+  }
+
+  bool HasAccess(InodeId inode, const Attributes& attributes, uint32_t bits) {
+    // As Linux does, this ignores an ACL whose mask is empty.
+    const bool evaluates_acl = privilege_ == Privilege::kNobody && feature_version_ >= kFeatureVersion4 &&
+                               attributes.user_id != kNobodyId && (attributes.mode & S_IRWXG) != 0;
+    if (!evaluates_acl && MayAccess(privilege_, attributes, bits)) return true;
+    const Result<Answer> answer = volume_.GetReader().AnswerQuery(GetXattrQuery{inode, std::string(kAccessAclName)});
+    if (!evaluates_acl || !answer.ok()) return MayAccess(privilege_, attributes, bits, answer.ok());
+    const Result<PosixAcl> acl = PosixAcl::Parse(std::get<std::string>(*answer));
+    return acl.ok() && acl->GrantsAccessToNobody(attributes, bits);
   }
 
   // Whoever may change a file's data or group removes its privileges by that.
