@@ -84,6 +84,26 @@ def test_working_directory_keeps_its_path_in_retiring_release(channel, monkeypat
 
 
 @requires_root
+def test_working_directory_keeps_its_path_below_bind_mount_of_releases(channel, monkeypatch, tmp_path):
+    channel.publish("one")
+    root = channel.mount().path
+    target = tmp_path / "versions"
+    target.mkdir()
+    run("mount", "--bind", root / "releases", target)
+    try:
+        with monkeypatch.context() as patch:
+            patch.chdir(target / "1")
+            retire_idle_neighbor(channel, root)
+            while "2" in os.listdir(root / "releases") or 2 in channel.list_releases():
+                for _ in range(100):
+                    assert os.getcwd() == str(target / "1")
+                    time.sleep(0.005)
+        channel.wait_until_retired(1)
+    finally:
+        run("umount", "--lazy", target)
+
+
+@requires_root
 def test_mount_below_retiring_release_stays_attached(channel, tmp_path):
     channel.publish("one")
     root = channel.mount().path

@@ -1,5 +1,7 @@
 #include "client/jobs/open_releases.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -97,7 +99,17 @@ std::set<ReleaseNumber> FindMountedReleases(dev_t device) {
   return releases;
 }
 
-std::set<ReleaseNumber> FindAttachedReleases(const std::string& mount_point) {
+// The inode number of the target of `link`, if that is on `device`. It makes no request to the file system.
+std::optional<uint64_t> FindInodeNumber(const std::string& link, dev_t device) {
+  struct statx status{};
+  if (FindDeviceNumber(link) != device || statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
+    return std::nullopt;
+  }
+  return status.stx_ino;
+}
+
+std::set<ReleaseNumber> FindAttachedReleases(const std::string& mount_point,
+                                             const std::map<uint64_t, ReleaseNumber>& releases_by_inode) {
   const std::optional<dev_t> device = FindDeviceNumber(mount_point);
   if (!device) return {};
   std::set<ReleaseNumber> releases = FindMountedReleases(*device);
@@ -107,10 +119,12 @@ std::set<ReleaseNumber> FindAttachedReleases(const std::string& mount_point) {
     if (!root_numbers.empty() && FindDeviceNumber(root_link) == device) {
       releases.insert(root_numbers.begin(), root_numbers.end());
     }
-    for (const std::string& link : ListFileLinks(process_id)) {
+    std::vector<std::string> links = ListFileLinks(process_id);
+    links.push_back(root_link);
+    for (const std::string& link : links) {
       const std::string path = ReadLink(link);
-      for (const ReleaseNumber number : ParseReleaseNumbers(path)) {
-        if (path.ends_with(fmt::format("/releases/{}", number)) && FindDeviceNumber(link) == device) {
+      for (const auto& [inode_number, number] : releases_by_inode) {
+        if (path.ends_with(fmt::format("/{}", number)) && FindInodeNumber(link, *device) == inode_number) {
           releases.insert(number);
         }
       }
@@ -147,8 +161,9 @@ std::vector<ReleaseNumber> OpenReleaseFinder::SelectIdleReleases(std::vector<Rel
   return {idle_releases_.begin(), idle_releases_.end()};
 }
 
-Task<std::set<ReleaseNumber>> OpenReleaseFinder::ListAttachedReleases() {
-  return CallOnWorker(runtime_, std::bind_front(FindAttachedReleases, mount_point_));
+Task<std::set<ReleaseNumber>> OpenReleaseFinder::ListAttachedReleases(
+    std::map<uint64_t, ReleaseNumber> releases_by_inode) {
+  return CallOnWorker(runtime_, std::bind_front(FindAttachedReleases, mount_point_, std::move(releases_by_inode)));
 }
 
 Task<> OpenReleaseFinder::SearchProcesses(std::vector<ReleaseNumber> releases) {

@@ -3,6 +3,7 @@
 // /proc. No release is retired on its word (journal/monitoring.md).
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -21,8 +22,9 @@ class OpenReleaseFinder {
   // the CPU.
   std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
   // A fresh search for the releases whose entry must not be invalidated: a process has the directory releases/N itself
-  // open or as its working directory, or has its root or a mount in that release.
-  Task<std::set<ReleaseNumber>> ListAttachedReleases();
+  // open or as its working directory, or has its root or a mount in that release. `releases_by_inode` has the
+  // st_ino of each such directory, because its path below a bind mount need not end in releases/N.
+  Task<std::set<ReleaseNumber>> ListAttachedReleases(std::map<uint64_t, ReleaseNumber> releases_by_inode);
 
  private:
   Task<> SearchProcesses(std::vector<ReleaseNumber> releases);

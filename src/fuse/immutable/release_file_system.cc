@@ -340,7 +340,11 @@ std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<Rel
 }
 
 Task<> ReleaseFileSystem::DropIdleEntries(std::vector<ReleaseNumber> numbers) {
-  for (const ReleaseNumber number : co_await open_releases_.ListAttachedReleases()) std::erase(numbers, number);
+  std::map<uint64_t, ReleaseNumber> releases_by_inode;
+  for (const ReleaseNumber number : numbers) releases_by_inode[GetNodeId(MakeKey(NodeKind::kRelease, number))] = number;
+  const std::set<ReleaseNumber> attached_releases =
+      co_await open_releases_.ListAttachedReleases(std::move(releases_by_inode));
+  for (const ReleaseNumber number : attached_releases) std::erase(numbers, number);
   for (const ReleaseNumber number : numbers) {
     co_await device_.InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
   }
