@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -246,3 +247,56 @@ def test_successor_returns_lease_of_saved_file(create_volume_cluster):
     finally:
         os.kill(first.get_pid(), signal.SIGCONT)
     assert (second.path / "log.1").read_bytes() == b"record"
+
+
+def try_flock(descriptor):
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def test_late_release_of_a_closed_file_keeps_the_flock_of_the_next(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2)
+    cluster.run("volume", "create", "shots")
+    local, remote = (cluster.mount("shots", "--gateway", f"gateway-{index}").path for index in range(2))
+
+    def signal_nodes(role, signal_number):
+        for index in range(3):
+            os.kill(cluster.find_pid(f"{role}-{index}"), signal_number)
+
+    def occupy_lock_queue(descriptor):
+        if try_flock(descriptor):
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+    cpus = os.sched_getaffinity(0)
+    for name in "abc":
+        (remote / name).write_bytes(os.urandom(4 << 20))
+        probe, bystander, closed = (os.open(root / name, os.O_RDONLY) for root in (remote, local, local))
+        fcntl.flock(closed, fcntl.LOCK_EX)
+        with ThreadPoolExecutor(2) as executor:
+            try:
+                # The owner of a flock is the address of the open file, which the next open on that CPU reuses.
+                os.sched_setaffinity(0, {min(cpus)})
+                signal_nodes("store", signal.SIGSTOP)
+                os.posix_fadvise(closed, 0, 1 << 20, os.POSIX_FADV_WILLNEED)  # RELEASE waits for this read.
+                time.sleep(0.1)
+                os.close(closed)
+                reopened = os.open(local / name, os.O_RDONLY)
+                signal_nodes("meta", signal.SIGSTOP)
+                executor.submit(occupy_lock_queue, bystander)
+                time.sleep(0.05)
+                locking = executor.submit(fcntl.flock, reopened, fcntl.LOCK_EX)
+                time.sleep(0.05)
+                signal_nodes("store", signal.SIGCONT)
+                time.sleep(0.2)
+            finally:
+                for role in ("store", "meta"):
+                    signal_nodes(role, signal.SIGCONT)
+                os.sched_setaffinity(0, cpus)
+        locking.result()
+        time.sleep(0.5)  # For a wrong unlock to commit.
+        assert not try_flock(probe)
+        for descriptor in (probe, bystander, reopened):
+            os.close(descriptor)

@@ -296,8 +296,12 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
     QueueUnlock(lock);
     co_return co_await CommitUnlocks();
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await CommitUnlocks());
-  const Status status = co_await AddLock(lock, handle);
+  std::optional<Status> result;
+  while (!result) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CommitUnlocks());
+    result = co_await AddLock(lock, handle);
+  }
+  const Status status = *result;
   // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
   if (status.code == ErrorCode::kWouldBlock && lock.is_flock) {
     ROWAN_CO_RETURN_IF_ERROR(co_await SetLock(MakeUnlock(holder), handle));
@@ -305,11 +309,17 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   co_return status;
 }
 
-Task<Status> OpenFile::AddLock(FileLock lock, uint64_t handle) {
+Task<std::optional<Status>> OpenFile::AddLock(FileLock lock, uint64_t handle) {
   const auto permit = co_await lock_mutex_.Acquire();
   const LockHolder holder{lock.owner, lock.is_flock};
   // What a lock has guarded is saved before an unlock or a downgrade. An error stays for fsync and close.
   if (lock.type != LockType::kExclusive) std::ignore = co_await Flush();
+  // A new open file can have the lock owner of a closed one, whose release may have arrived meanwhile.
+  if (std::ranges::any_of(state_.pending_unlocks, [&](const FileLock& unlock) {
+        return LockHolder(unlock.owner, unlock.is_flock) == holder;
+      })) {
+    co_return std::nullopt;
+  }
   // Recorded first, because a request that fails or is cancelled may still apply.
   FileLock range = lock;
   range.type = LockType::kShared;

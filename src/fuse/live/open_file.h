@@ -144,7 +144,8 @@ class OpenFile {
   void BeginClose();
   static FileLock MakeUnlock(LockHolder holder) { return {.is_flock = holder.second, .owner = holder.first}; }
   bool HasLockRange(LockHolder holder) const;
-  Task<Status> AddLock(FileLock lock, uint64_t handle);
+  // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
+  Task<std::optional<Status>> AddLock(FileLock lock, uint64_t handle);
   // Requires `lock_mutex_`.
   Task<Status> CommitLock(FileLock lock);
   void QueueUnlock(const FileLock& unlock);
