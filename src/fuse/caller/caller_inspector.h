@@ -86,7 +86,7 @@ class CallerInspector {
   virtual bool IsWaitingForPage(pid_t thread_id) = 0;
   // Those that are pending and not blocked. Bit N - 1 is signal N.
   virtual uint64_t FindSignals(pid_t thread_id) = 0;
-  // Whether it is exiting because of a signal, from a handler of SIGTERM, or with 128 plus a signal's number.
+  // Whether it is exiting because of a signal, or with a status that a signal handler may have chosen.
   virtual bool IsBeingKilled(pid_t thread_id) = 0;
   virtual ExitKind FindExitKind(pid_t thread_id) = 0;
   // Whether the file `node` is its descriptor 2, or its parent's if it has no descriptors left.

@@ -50,13 +50,9 @@ int GetTerminationSignal(int status) {
 // exiting, so its process is not in that part of execve.
 bool IsExiting(pid_t thread_id) { return ReadProcessFile(thread_id, "statm").starts_with("0 "); }
 
-// The kernel blocks a signal while its handler runs. A thread that blocks all signals proves nothing.
-bool IsInSigtermHandler(pid_t thread_id) {
-  constexpr uint64_t kSigtermMask = uint64_t{1} << (SIGTERM - 1);
-  const std::string status = ReadProcessFile(thread_id, "status");
-  const std::vector<uint64_t> handled = ParseStatusField(status, "SigCgt", 16);
-  return !handled.empty() && (handled.front() & kSigtermMask) != 0 &&
-         ParseStatusField(status, "SigBlk", 16) == std::vector{kSigtermMask};
+bool HasSigtermHandler(pid_t thread_id) {
+  const std::vector<uint64_t> masks = ParseStatusField(ReadProcessFile(thread_id, "status"), "SigCgt", 16);
+  return !masks.empty() && (masks.front() & (uint64_t{1} << (SIGTERM - 1))) != 0;
 }
 
 // Inode numbers repeat among file systems, and `stat` would send a request to this mount.
@@ -105,8 +101,9 @@ class PidfdMonitor final : public ProcessMonitor {
 // do_exit sets the exit status, then drops the address space, and then closes the files.
 bool ProcInspector::IsBeingKilled(pid_t thread_id) {
   if (!IsExiting(thread_id)) return false;
+  // No trace remains of a signal that has been handled, so any failure of a program with a handler may be due to one.
   if (const auto status = static_cast<int>(ReadStatNumber(thread_id, kExitStatusField)); status != 0) {
-    return GetTerminationSignal(status) != 0 || IsInSigtermHandler(thread_id);
+    return GetTerminationSignal(status) != 0 || HasSigtermHandler(thread_id);
   }
   // A thread that calls `exit` signals the other threads of its process, but not itself.
   return IsExitStatusHidden(thread_id) && HasFlag(thread_id, kSignaledFlag) &&
