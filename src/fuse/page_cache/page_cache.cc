@@ -131,6 +131,10 @@ struct PageCache::File : KernelInode {
     const uint64_t first_size = std::ranges::min(outgrown_sizes, {}, &ByteRange::offset).offset;
     outgrown_sizes = {{first_size, kMaxFileBytes - first_size}};
   }
+  // Whether the kernel, if it took `size` now, would zero a part of a page that was read after SetKernelSize's drop.
+  bool IsProbeOutdated() const {
+    return size.bytes % getpagesize() != 0 && probe_data_end_offset.value_or(0) > size.bytes;
+  }
   // Whether nothing may touch the kernel's attributes, because a short read is about to lower its size.
   bool IsShrinking(TimePoint now) {
     return now < retry_deadline || replies.HasReply(IsShortRead, ReplyStage::kSizeChanged);
@@ -149,6 +153,7 @@ struct PageCache::File : KernelInode {
   // A page can be locked only once the kernel has a handle. Read-ahead needs no read access.
   bool was_opened = false;
   bool needs_probe = false;        // The file has shrunk since ProbeSize has last succeeded.
+  bool is_probing_size = false;    // ProbeSize has an entry in `probe_sizes`.
   bool holds_short_reads = false;  // From the last drop before a write's growth until its reply.
   size_t running_write_count = 0;
   bool has_parallel_writes = false;  // Since `running_write_count` was 0.
@@ -180,6 +185,8 @@ struct PageCache::File : KernelInode {
   std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
   std::vector<ByteRange> outgrown_sizes;        // The kernel's earlier sizes since the last write.
   std::multiset<uint64_t> probe_sizes;          // For which LowerKernelSize or ProbeSize waits.
+  // During SetKernelSize: the end of the data of the page reads since it has asked for the size.
+  std::optional<uint64_t> probe_data_end_offset;
 };
 
 PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory,
@@ -331,12 +338,21 @@ Task<Result<Attributes>> PageCache::SetKernelSize(std::shared_ptr<File> file, st
   if (!has_inode_lock) {
     co_await file->replies.WaitForSizeChanges(IsLocalChange, kernel_.runtime().Now() + kTruncationDropTimeout);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await fetch_attributes_(file->inode));
-  if (FindFile(file->inode) != file || (!has_inode_lock && size_changes_.contains(file->inode))) co_return attributes;
-  if (!file->IsOutdated(attributes)) file->attributes = attributes;
-  if (attributes.size < file->size.bytes) file->RecordSmallerOffer(attributes.size);
-  co_await DropPagesAndRaiseSize(*file, attributes, HasOutdatedPages(*file, attributes), /*is_binding=*/false);
-  if (file->size.MayBeLarger() && co_await ProbeSize(*file, std::move(link))) {
+  const absl::Cleanup finish = [&] { file->probe_data_end_offset.reset(); };
+  Attributes attributes;
+  bool is_probed = false;
+  for (int count = 0; count < kMaxSizeProbeCount; ++count) {
+    file->probe_data_end_offset = 0;
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await fetch_attributes_(file->inode));
+    if (FindFile(file->inode) != file || (!has_inode_lock && size_changes_.contains(file->inode))) co_return attributes;
+    if (!file->IsOutdated(attributes)) file->attributes = attributes;
+    if (attributes.size < file->size.bytes) file->RecordSmallerOffer(attributes.size);
+    co_await DropPagesAndRaiseSize(*file, attributes, HasOutdatedPages(*file, attributes), /*is_binding=*/false);
+    if (!file->size.MayBeLarger()) break;
+    is_probed = co_await ProbeSize(*file, link);
+    if (is_probed || !file->IsProbeOutdated()) break;
+  }
+  if (is_probed) {
     file->needs_probe = false;
     // Otherwise a write that has been answered may still raise the size.
     if (has_inode_lock || (!file->HasHandleWithFlags(IsWritable) && !size_changes_.contains(file->inode) &&
@@ -355,8 +371,12 @@ Task<Result<Attributes>> PageCache::SetKernelSize(std::shared_ptr<File> file, st
 Task<bool> PageCache::ProbeSize(File& file, std::string link) {
   const Semaphore::Permit permit = co_await probe_slots_.Acquire();
   const auto probe_size = file.probe_sizes.insert(file.size.bytes);
-  const absl::Cleanup finish = [&] { file.probe_sizes.erase(probe_size); };
-  for (int count = 0; count < kMaxSizeProbeCount; ++count) {
+  file.is_probing_size = true;
+  const absl::Cleanup finish = [&] {
+    file.probe_sizes.erase(probe_size);
+    file.is_probing_size = false;
+  };
+  for (int count = 0; count < kMaxSizeProbeCount && !file.IsProbeOutdated(); ++count) {
     const std::optional<InodeStatus> status = co_await kernel_.RefreshInode(file.node, link);
     if (!status) {
       // The descriptor of `link` may have been closed.
@@ -411,6 +431,10 @@ Task<> PageCache::PrepareRefreshReply(Attributes& attributes) {
   const auto file = FindFile(attributes.inode);
   if (!file || file->probe_sizes.empty()) co_return co_await PrepareReply(attributes);
   attributes.size = std::min(*file->probe_sizes.begin(), file->size.bytes);
+  // A pipe may reference that page. The probe of a short read, which has its page locked, must go ahead.
+  if (file->probe_sizes.size() == 1 && file->is_probing_size && file->IsProbeOutdated()) {
+    co_return kernel_.InvalidateAttributes(file->node);
+  }
   file->replies.AddCurrentReply({.zeroed_offset = attributes.size});
 }
 
@@ -605,6 +629,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   const uint64_t end_offset = range.offset + data.size();
   if (!data.empty()) {
     file->data_end_offset = std::max(file->data_end_offset, end_offset);
+    if (auto& probed_end = file->probe_data_end_offset) probed_end = std::max(*probed_end, end_offset);
     // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
     co_await file->replies.WaitForSizeChanges(MakeZeroingFilter(end_offset));
   }
