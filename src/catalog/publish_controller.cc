@@ -37,6 +37,7 @@ TimePoint GetPauseTime(TimePoint now, Duration drain_duration, TimePoint deadlin
 void PublishController::Reset() {
   inherited_index_ = replica_.group().GetStatus().applied_index;
   last_hold_id_ = replica_.group().GetLeaderTerm().value() << 32;
+  inherited_hold_end_time_ = replica_.runtime().Now() + replica_.options().hold_timeout;
   waiting_reasons_.clear();
 }
 
@@ -78,7 +79,7 @@ Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPubl
   Runtime& runtime = replica_.runtime();
   Backoff backoff(runtime, 5ms, 200ms);
   Duration drain_duration = kFirstDrainDuration;
-  TimePoint pause_time = runtime.Now() + drain_duration;
+  TimePoint pause_time = std::max(runtime.Now(), inherited_hold_end_time_) + drain_duration;
   TimePoint search_time = runtime.Now();
   const auto is_this_attempt = [&](const auto& entry) { return entry.second.attempt == publish.attempt; };
   // A cancelled publish must not delay the channel's next one.

@@ -32,6 +32,8 @@ class PublishController {
   CatalogReplica& replica_;
   // An attempt up to this index may have been started by an earlier leader, and is not continued.
   LogIndex inherited_index_;
+  // A hold of the previous leader may last until then. Waiting for it must not use up the first drain.
+  TimePoint inherited_hold_end_time_;
   uint64_t last_hold_id_ = 0;  // The term and a counter, so that it increases across leaders.
   std::map<std::string, std::string> waiting_reasons_;
 };

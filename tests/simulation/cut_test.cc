@@ -215,6 +215,16 @@ TEST_F(CutTest, PublishDrainsOverlappingWritersOfTwentySeconds) {
   }
 }
 
+TEST_F(CutTest, PublishContinuesAsSoonAsTheHoldOfThePreviousLeaderExpires) {
+  CutPowerAndRestart({cluster_->FindLeader(kCatalogGroup)});
+  cluster_->FindLeader(kCatalogGroup);
+  ASSERT_THAT(Run(cluster_->CallShard(HoldVolumeRequest{volume_.group, volume_.id, /*hold_id=*/1, 2s})), IsOk());
+  const TimePoint start_time = cluster_->runtime().Now();
+  ASSERT_THAT(Run(StartPublish().Get()), IsOk());
+  EXPECT_GE(cluster_->runtime().Now() - start_time, 1900ms);
+  EXPECT_LT(cluster_->runtime().Now() - start_time, 2600ms);
+}
+
 TEST_F(CutTest, DrainPausesForAProgramThatNeedsASecondFile) {
   SimulatedClient& client = MountVolume({.io_timeout = 500ms});
   const InodeId first_file = *Run(BeginFile(client, "first"));
