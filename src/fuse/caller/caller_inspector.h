@@ -31,7 +31,8 @@ struct BufferMappings {
 // The request for which a thread waits. It decides which kernel locks the thread can hold.
 enum class WaitingRequest : uint8_t {
   kPathWalk,
-  kTransfer,  // A direct READ or WRITE, but not of a program that execve has opened.
+  kOptionalPathWalk,  // The same, but the call is unknown wherever an execve could block the inspection.
+  kTransfer,          // A direct READ or WRITE, but not of a program that execve has opened.
   kOther,
 };
 

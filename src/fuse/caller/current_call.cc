@@ -110,6 +110,7 @@ Task<SystemCall> ProcInspector::FindSystemCall(pid_t thread_id, WaitingRequest r
   if (request == WaitingRequest::kTransfer && HasLateExecLock()) {
     if (const std::optional<SystemCall> call = TryReadTransferCall(thread_id)) co_return *call;
   }
+  if (request == WaitingRequest::kOptionalPathWalk && !HasLateExecLock()) co_return SystemCall();
   if (request == WaitingRequest::kPathWalk && !HasLateExecLock()) {
     co_return co_await InspectDuringPathWalk(runtime_, thread_id, ReadSystemCall);
   }

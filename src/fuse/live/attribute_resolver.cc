@@ -177,7 +177,7 @@ Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id,
 
 Task<Result<Attributes>> AttributeResolver::FetchFileAttributes(pid_t thread_id, InodeId inode) {
   if (watcher_.NeedsWatch(inode, {.is_readable = true})) {
-    const SystemCall call = co_await inspector_.FindSystemCall(thread_id, WaitingRequest::kPathWalk);
+    const SystemCall call = co_await inspector_.FindSystemCall(thread_id, WaitingRequest::kOptionalPathWalk);
     const auto usage = InodeWatcher::Usage::FromOpenFlags(call.flags);
     if (call.kind == CallKind::kOpen && watcher_.NeedsWatch(inode, usage)) {
       co_return co_await watcher_.AcquireWatch(inode, usage);
