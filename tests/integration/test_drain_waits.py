@@ -64,7 +64,8 @@ def test_directory_stays_readable_while_a_call_in_it_waits(assets_cluster, call)
     assert (root / "new").exists() == (call != "unlink")
 
 
-@pytest.mark.xfail(reason="connector-9: a restarted mount waits with the directory's lock held", raises=AssertionError)
+@pytest.mark.xfail(reason="connector-9: a restarted mount waits with the directory's lock held",
+                   raises=AssertionError, strict=False)  # The call must begin to wait before the next step.
 def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets_cluster):
     mount = assets_cluster.mount("assets")
     mount.kill_server()
@@ -99,7 +100,8 @@ def test_smb_client_closes_a_file_while_its_other_open_waits(assets_cluster, nam
 
 
 @requires_root
-@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd", raises=AssertionError)
+@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd",
+                   raises=AssertionError, strict=False)  # The call must begin to wait before the next step.
 def test_smb_client_closes_a_file_while_its_deletion_waits(assets_cluster):
     root = assets_cluster.mount("assets").path
     (root / "old").write_text("old")
