@@ -39,6 +39,7 @@ def start_long_drain(cluster):
         return time.monotonic() - start_time
 
     path.write_text("probe")
+    time.sleep(2)  # In the first 2 s of a catalog's leader, the first drain is as long as the second.
     publisher = cluster.spawn("release", "publish", "assets")
     wait_until(lambda: measure_truncation() > 3, "the second drain has ended")
     time.sleep(1.5)  # The pause.
@@ -64,8 +65,7 @@ def test_directory_stays_readable_while_a_call_in_it_waits(assets_cluster, call)
     assert (root / "new").exists() == (call != "unlink")
 
 
-@pytest.mark.xfail(reason="connector-9: a restarted mount waits with the directory's lock held",
-                   raises=AssertionError, strict=False)  # The call must begin to wait before the next step.
+@pytest.mark.xfail(reason="connector-9: a restarted mount waits with the directory's lock held", raises=AssertionError)
 def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets_cluster):
     mount = assets_cluster.mount("assets")
     mount.kill_server()
@@ -100,8 +100,7 @@ def test_smb_client_closes_a_file_while_its_other_open_waits(assets_cluster, nam
 
 
 @requires_root
-@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd",
-                   raises=AssertionError, strict=False)  # The call must begin to wait before the next step.
+@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd", raises=AssertionError)
 def test_smb_client_closes_a_file_while_its_deletion_waits(assets_cluster):
     root = assets_cluster.mount("assets").path
     (root / "old").write_text("old")
