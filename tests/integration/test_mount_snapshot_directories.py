@@ -4,7 +4,9 @@ import errno
 import fcntl
 import os
 import shutil
+import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -120,6 +122,38 @@ def test_open_file_survives_restarts_and_never_shows_another_snapshot(shots_clus
         for fault in (lambda: None, client.kill_server):
             fault()
             assert not any(is_stale() for _ in range(50))
+
+
+def test_open_file_of_a_snapshot_that_is_gone_gives_estale(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    reader, writer = cluster.mount("shots"), cluster.mount("shots")
+
+    def create_snapshot(byte):
+        (writer.path / "file").write_bytes(byte * 32 * MIB)
+        cluster.run("snapshot", "create", "shots", "monday")
+
+    def count_expiries():
+        return sum("silent sessions" in line for lines in cluster.read_logs().values() for line in lines)
+
+    create_snapshot(b"a")
+    old = reader.path / ".snapshots/monday/file"
+    # Another process holds the file, or each command would block in closing its copy while the mount is stopped.
+    script = "import os, sys; descriptor = os.open(sys.argv[1], 0); input('open\\n'); os.pread(descriptor, 1, 31 << 20)"
+    with subprocess.Popen([sys.executable, "-c", script, old], text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as holder:
+        assert holder.stdout.readline() == "open\n"
+        server_pid = reader.get_pid()
+        os.kill(server_pid, signal.SIGSTOP)
+        try:
+            wait_until(count_expiries, "the reader's session expires", 60)
+            cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+            create_snapshot(b"b")
+            cluster.run("gc")
+        finally:
+            os.kill(server_pid, signal.SIGCONT)
+        assert old.read_bytes() == b"b" * 32 * MIB
+        assert os.strerror(errno.ESTALE) in holder.communicate("\n")[1]
 
 
 @pytest.mark.parametrize("is_all", [False, True], ids=["one volume", "all volumes"])

@@ -172,6 +172,18 @@ TEST_F(AuditTrailTest, RecordsExpireAfterTheirLifetime) {
   EXPECT_EQ(CountStoredRecords(), 1);
 }
 
+// Replicas of 0.3 apply the same entries, and must store the same records.
+TEST_F(AuditTrailTest, LongPathLosesItsStartAtFeatureVersion3) {
+  feature_version = kFeatureVersion3;
+  const std::string name(250, 'd');
+  InodeId directory = kRootInode;
+  for (int depth = 0; depth < 20; ++depth) directory = CreateDirectory(name, directory);
+  CreateAndRemove("file", directory);
+  std::string expected_path = "...";
+  for (int depth = 0; depth < 16; ++depth) expected_path += "/" + name;
+  EXPECT_THAT(ListRecords(), ElementsAre(IsRecord(kRemove, expected_path + "/file")));
+}
+
 TEST_F(AuditTrailTest, LongPathsAreAbbreviatedAndTheOldestRecordsMakeRoom) {
   InodeId directory = kRootInode;
   for (int depth = 0; depth < 20; ++depth) directory = CreateDirectory(std::string(250, 'd'), directory);
