@@ -9,11 +9,14 @@
 #include "catalog/placement.h"
 #include "catalog/volume_diagnosis.h"
 #include "cluster/topology_change.h"
+#include "payload/placement.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kCheckTimeout = kNodeCheckDuration + 1s;
+constexpr Duration kStoreReportTimeout = 1s;
+constexpr Duration kStoreReportPollInterval = 20ms;
 
 // Replaces the entry of `node` in `observations`, which is from its last heartbeat.
 Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo node, Observations& observations) {
@@ -121,12 +124,48 @@ ClusterStatus SummarizeObservations(const CatalogReplica& replica, NodeMonitor& 
   return status;
 }
 
+// Completes when every live store has sent another heartbeat, or after kStoreReportTimeout.
+Task<> WaitForStoreReports(CatalogReplica& replica, const NodeMonitor& monitor) {
+  Runtime& runtime = replica.runtime();
+  const TimePoint start_time = runtime.Now();
+  const auto is_outdated = [&](const auto& entry) {
+    const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(entry.first);
+    return entry.second.kind == NodeKind::kStore && entry.second.is_live && entry.second.state != NodeState::kRemoved &&
+           (heartbeat == nullptr || heartbeat->receive_time < start_time);
+  };
+  while (runtime.Now() < start_time + kStoreReportTimeout &&
+         std::ranges::any_of(replica.state().topology.nodes, is_outdated)) {
+    co_await runtime.Sleep(kStoreReportPollInterval);
+  }
+}
+
+// The factor by which the stored bytes can grow because too few failure domains remain for the layout without `store`.
+// The reports do not tell coded objects from copies, so all count as coded if any volume is.
+double EstimateRecodingGrowth(const CatalogState& state, NodeId store) {
+  std::set<std::string_view> domains;
+  for (const auto& [id, node] : state.topology.nodes) {
+    if (id != store && node.kind == NodeKind::kStore && node.state == NodeState::kActive) {
+      domains.insert(node.failure_domain);
+    }
+  }
+  const uint32_t present_count = GetCurrentDataFragmentCount(state.topology);
+  const auto is_coded = [](const auto& entry) { return entry.second.info.redundancy == Redundancy::kAuto; };
+  if (present_count + kParityFragmentCount <= domains.size() || std::ranges::none_of(state.volumes, is_coded)) return 1;
+  // The new layout leaves one domain spare.
+  const size_t unused_count = kParityFragmentCount + 1;
+  return ComputeRecodingGrowth(present_count, std::max(domains.size(), unused_count + 1) - unused_count);
+}
+
 }  // namespace
 
 Task<Status> CheckNodeMayLeave(CatalogReplica& replica, NodeMonitor& monitor, std::string name, NodeState state) {
   const NodeInfo* node = FindNodeByName(replica.state().topology, name);
   // The last heartbeat of a voter does not show that it has just failed.
   const bool checks_nodes = node != nullptr && node->kind == NodeKind::kMeta && state == NodeState::kRemoved;
+  // Nor does that of a store show the latest writes.
+  if (node != nullptr && node->kind == NodeKind::kStore && state == NodeState::kDraining) {
+    co_await WaitForStoreReports(replica, monitor);
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const Observations observations,
                             co_await ObserveNodes(replica, monitor, checks_nodes, /*checks_volumes=*/false));
   const Topology& topology = replica.state().topology;
@@ -134,7 +173,8 @@ Task<Status> CheckNodeMayLeave(CatalogReplica& replica, NodeMonitor& monitor, st
   const NodeId id = FindNodeByName(topology, name)->id;
   const ClusterStatus status = SummarizeObservations(replica, monitor, observations);
   const NodeDependencies dependencies(status, observations.ListDownNodes(topology));
-  co_return state == NodeState::kRemoved ? dependencies.CheckRemoval(id) : dependencies.CheckDrain(id);
+  co_return state == NodeState::kRemoved ? dependencies.CheckRemoval(id)
+                                         : dependencies.CheckDrain(id, EstimateRecodingGrowth(replica.state(), id));
 }
 
 Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor,

@@ -61,7 +61,7 @@ size_t NodeDependencies::CountDependentGroups(NodeId node) const {
   });
 }
 
-Status NodeDependencies::CheckDrain(NodeId node) const {
+Status NodeDependencies::CheckDrain(NodeId node, double growth_factor) const {
   const NodeStatus* leaving = FindNode(node);
   if (leaving == nullptr || leaving->info.kind != NodeKind::kStore || leaving->info.state != NodeState::kActive ||
       down_nodes_.contains(node) || leaving->report.used_bytes == 0) {
@@ -71,6 +71,7 @@ Status NodeDependencies::CheckDrain(NodeId node) const {
   uint64_t room_bytes = 0;
   for (const NodeStatus& store : status_.nodes) {
     if (store.info.kind != NodeKind::kStore) continue;
+    moved_bytes += static_cast<uint64_t>((growth_factor - 1) * static_cast<double>(store.report.used_bytes));
     if (store.info.id == node || store.info.state == NodeState::kDraining) {
       moved_bytes += store.report.used_bytes;
     } else if (store.report.capacity_bytes == 0 && store.report.nominal_capacity_bytes == 0) {
@@ -82,8 +83,9 @@ Status NodeDependencies::CheckDrain(NodeId node) const {
   }
   if (moved_bytes <= room_bytes) return {};
   return MakeError(ErrorCode::kBusy,
-                   "draining {} must move {}, but the other stores have room for {}; add a store first",
-                   leaving->info.name, FormatSize(moved_bytes), FormatSize(room_bytes));
+                   "draining {} must move {}{}, but the other stores have room for {}; add a store first",
+                   leaving->info.name, growth_factor > 1 ? "and recode up to " : "", FormatSize(moved_bytes),
+                   FormatSize(room_bytes));
 }
 
 Status NodeDependencies::CheckQuorumWithout(const NodeInfo& node, const GroupOverview& group) const {

@@ -19,8 +19,8 @@ class NodeDependencies {
 
   // The placement groups and Raft groups that may still need `node`; 0 once it is drained.
   size_t CountDependentGroups(NodeId node) const;
-  // kBusy if the stores that remain have no room for the data of `node`.
-  Status CheckDrain(NodeId node) const;
+  // kBusy if the stores that remain have no room for the data of `node`, and for all data to grow by `growth_factor`.
+  Status CheckDrain(NodeId node, double growth_factor) const;
   // kBusy unless `node` can stop for good now.
   Status CheckRemoval(NodeId node) const;
 

@@ -173,8 +173,7 @@ class ChangePlanner {
   // Whether the stores would still have room for overwrites if all data had one data fragment less.
   bool HasRoomForNarrowerLayout(uint32_t data_fragment_count) const {
     constexpr double kMaxFillTenths = 7.5;
-    const auto get_overhead = [](double count) { return (count + kParityFragmentCount) / count; };
-    return observations_.fill_tenths * get_overhead(data_fragment_count - 1) / get_overhead(data_fragment_count) <=
+    return observations_.fill_tenths * ComputeRecodingGrowth(data_fragment_count, data_fragment_count - 1) <=
            kMaxFillTenths;
   }
 
@@ -367,6 +366,11 @@ uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes
   return std::max(
       ComputeMemberBytes(free_bytes_by_domain, copy_count),
       data_fragment_count * ComputeMemberBytes(free_bytes_by_domain, data_fragment_count + kParityFragmentCount));
+}
+
+double ComputeRecodingGrowth(size_t present_count, size_t new_count) {
+  return static_cast<double>((new_count + kParityFragmentCount) * present_count) /
+         static_cast<double>((present_count + kParityFragmentCount) * new_count);
 }
 
 uint32_t ChooseDataFragmentCount(const std::map<std::string, uint64_t>& capacity_by_domain) {

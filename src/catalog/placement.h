@@ -39,7 +39,8 @@ struct StoreObservations {
   bool are_stores_stable = true;
   // Those whose disks are full, stalled or failing, so they may never be filled.
   std::set<NodeId> unwritable_stores;
-  // The data of all stores in tenths of the capacity of the active ones, rounded up; 10 unless all of those report.
+  // The data of all stores in tenths of the capacity of the active ones, rounded up. It is 10 unless those hold all
+  // data and have reported since the last change of the topology.
   uint32_t fill_tenths = 0;
 
   bool operator==(const StoreObservations&) const = default;
@@ -71,6 +72,9 @@ size_t CountDownFailureDomains(const Topology& topology);
 // domain adds little.
 uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain,
                                uint32_t data_fragment_count = 1);
+
+// The factor by which recoding from `present_count` to `new_count` data fragments multiplies the stored bytes.
+double ComputeRecodingGrowth(size_t present_count, size_t new_count);
 
 // The layout in which the most data fits while one failure domain is spare; 1 for copies.
 uint32_t ChooseDataFragmentCount(const std::map<std::string, uint64_t>& capacity_by_domain);

@@ -72,13 +72,22 @@ class JoinTracker {
   TimePoint last_join_time_;
 };
 
+// True if all data is on active stores, so that their reports cover it.
+bool IsPlacementSettled(const Topology& topology) {
+  const auto is_active = [&](NodeId store) { return topology.nodes.at(store).state == NodeState::kActive; };
+  return std::ranges::all_of(topology.placement_groups, [&](const PlacementGroup& group) {
+    return group.previous_stores.empty() && std::ranges::all_of(group.stores, is_active);
+  });
+}
+
 StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor, Duration time_since_outage,
                                 Duration time_since_join) {
   const Topology& topology = replica.state().topology;
   StoreObservations observations{.are_stores_stable = time_since_join >= replica.options().liveness_timeout};
   uint64_t used_bytes = 0;
   uint64_t active_capacity_bytes = 0;
-  bool is_fill_known = true;
+  // A group that is closed for too low a fill cannot reopen, so reports that predate the topology do not count.
+  bool is_fill_known = IsPlacementSettled(topology);
   for (const auto& [id, node] : topology.nodes) {
     if (node.kind != NodeKind::kStore) continue;
     if (std::min(monitor.GetSilence(id), time_since_outage) >= replica.options().store_replacement_timeout) {
@@ -86,7 +95,8 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
     }
     const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
     const bool is_active = node.state == NodeState::kActive;
-    is_fill_known &= !is_active || (heartbeat != nullptr && heartbeat->report.capacity_bytes > 0);
+    is_fill_known &= !is_active || (heartbeat != nullptr && heartbeat->report.capacity_bytes > 0 &&
+                                    heartbeat->topology_version == topology.version);
     if (heartbeat == nullptr) continue;
     const NodeReport& report = heartbeat->report;
     used_bytes += report.used_bytes;

@@ -4,9 +4,11 @@ import contextlib
 import os
 import time
 
-from harness import wait_until
+import pytest
+
+from harness import CommandError, wait_until
 from test_store_space import create_mounted_cluster, fill_store_disk, move_store_to_tmpfs  # noqa: F401
-from workload import MIB, generate_data, get_status, write_files
+from workload import MIB, generate_data, get_status, wait_until_consistent, write_files
 
 # Two regular passes of compaction, which purge deleted snapshots if the stores are full.
 PURGE_DELAY_SECONDS = 25
@@ -21,6 +23,33 @@ def test_overwrites_work_after_a_shrink_that_leaves_no_room_for_copies(create_mo
         for index in range(120):
             file.write(generate_data(index, MIB))
     assert (directory / "file-0").read_bytes() == b"".join(generate_data(index, MIB) for index in range(120))
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_shrink_keeps_the_layout_although_the_reports_miss_data(create_mounted_cluster, is_store_lost):  # noqa: F811
+    """The last heartbeats before a drain lack the latest writes, and a lost store sends none."""
+    cluster, directory = create_mounted_cluster(5, "100M")
+    group_count = get_status(cluster)["placement_group_count"]
+    write_files(directory, 1, 96 * MIB)
+    if is_store_lost:
+        cluster.kill_nodes("store-4")
+        wait_until(lambda: any("store-4" in problem for problem in get_status(cluster)["problems"]), "store-4 is down")
+    else:
+        cluster.run("node", "drain", "store-4", timeout=300)
+    cluster.run("node", "remove", "store-4", "--yes")
+    wait_until_consistent(cluster)
+    cluster.run("gc")
+    report = cluster.run_json("fsck")
+    assert report["stored_count"] > 3 * report["object_count"]
+    assert get_status(cluster)["placement_group_count"] == group_count
+
+
+def test_drain_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(5, "100M")
+    write_files(directory, 1, 96 * MIB)
+    cluster.run("node", "drain", "store-4", timeout=300)
+    with pytest.raises(CommandError, match="recode .* add a store first"):
+        cluster.run("node", "drain", "store-3", "--no-wait")
 
 
 def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_cluster):  # noqa: F811
