@@ -6,8 +6,10 @@
 #include <spawn.h>
 #include <sys/auxv.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -28,6 +30,7 @@ namespace {
 constexpr uint16_t kFirstPort = 10000;
 constexpr uint16_t kLastPort = 32767;
 constexpr int kMaxPortAttempts = 1000;
+constexpr uint64_t kCounterSpacing = 7919;
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kStopGracePeriod = 10s;
 
@@ -151,13 +154,31 @@ class NodeProcess {
   FileDescriptor descriptor_;
 };
 
+// The port of a stopped node is free, so a random choice could take it. A counter that all commands of this user share
+// returns to a port only after all others. It is the size of a file, which an append increments atomically.
+uint16_t ChooseNextPort() {
+  constexpr uint64_t kPortCount = kLastPort - kFirstPort + 1;
+  std::error_code error;
+  const std::filesystem::path path =
+      std::filesystem::temp_directory_path(error) / fmt::format("rowan-port-counter-{}", geteuid());
+  const FileDescriptor counter(
+      error ? -1 : open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+  struct stat status{};
+  const bool is_usable = counter.is_valid() && fstat(counter.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                         status.st_uid == geteuid() && status.st_nlink == 1 && write(counter.get(), "\n", 1) == 1;
+  // The inode number gives each counter its own first port.
+  const uint64_t index =
+      is_usable ? status.st_ino * kCounterSpacing + static_cast<uint64_t>(lseek(counter.get(), 0, SEEK_CUR))
+                : std::random_device()();
+  return static_cast<uint16_t>(kFirstPort + index % kPortCount);
+}
+
 }  // namespace
 
 Result<Address> PortReservation::ReserveAddress() {
-  std::random_device random;
   FileDescriptor reservation(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   for (int attempt = 0; attempt < kMaxPortAttempts && reservation.is_valid(); ++attempt) {
-    const uint16_t port = std::uniform_int_distribution<uint16_t>(kFirstPort, kLastPort)(random);
+    const uint16_t port = ChooseNextPort();
     const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
     if (bind(reservation.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) continue;
     // Set after the bind: a node's bind, which has the option, now succeeds, and another reservation's still fails.
