@@ -11,6 +11,8 @@ constexpr unsigned kMaxElectionTimeoutFactor = 8;
 // A member that would hand over at once leaves the first attempts to the others.
 constexpr unsigned kUnfitTimeoutFactor = 3;
 constexpr unsigned kWritesPerElectionTimeout = 4;
+constexpr unsigned kExtensionGrowthFactor = 4;
+constexpr unsigned kMaxExtensionGrowth = 8;
 
 }  // namespace
 
@@ -23,7 +25,11 @@ void RaftCore::ResetElectionTimer() {
 // An election needs a write of the candidate, and then one of a voter. If those take as long as this member's has, a
 // new campaign after the usual timeout would end each election before its votes arrive (journal/slow-nodes.md).
 void RaftCore::ExtendElectionTimeout(Duration write_duration) {
-  const Duration max_extension = kMaxElectionTimeoutFactor * config_.options.election_timeout;
+  // One stalled write says little about the next, so the bound grows only with further slow writes without a leader.
+  if (leader_.node) election_extension_ = {};
+  const Duration initial_bound = kMaxElectionTimeoutFactor * config_.options.election_timeout;
+  const Duration max_extension =
+      std::clamp(kExtensionGrowthFactor * election_extension_, initial_bound, kMaxExtensionGrowth * initial_bound);
   election_extension_ =
       std::max(election_extension_, std::min(kWritesPerElectionTimeout * write_duration, max_extension));
 }
