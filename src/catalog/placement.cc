@@ -57,7 +57,11 @@ class ChangePlanner {
     const bool is_blocked = ReplaceUnwritableMembers();
     // The groups with the least redundancy get the stores' repair slots first.
     ReplaceMembers(/*min_dead_count=*/2, [&](NodeId store) { return IsLost(store); });
-    ReplaceMembers(/*min_dead_count=*/1, [&](NodeId store) { return IsLost(store); });
+    // A repair that cannot finish would take the space for writes, and some groups would still survive only one
+    // failure.
+    ReplaceMembers(/*min_dead_count=*/1, [&](NodeId store) {
+      return observations_.lacks_room_for_repair ? GetNode(store).state == NodeState::kRemoved : IsLost(store);
+    });
     ReplaceMembers(/*min_dead_count=*/0, [&](NodeId store) { return GetNode(store).state == NodeState::kDraining; });
     // Balancing would compete with repair, and its loads would be wrong once a store returns or is replaced.
     const std::map<NodeId, uint32_t> holders = CountPlacementGroups(topology_);
@@ -357,6 +361,23 @@ size_t CountDownFailureDomains(const Topology& topology) {
     if (node.state != NodeState::kRemoved) live_store_surplus[node.failure_domain] += node.is_live ? 1 : -1;
   }
   return std::ranges::count_if(live_store_surplus, [](const auto& entry) { return entry.second < 0; });
+}
+
+double EstimateRepairGrowth(const Topology& topology) {
+  std::set<std::string_view> live_domains;
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.kind == NodeKind::kStore && node.is_live && node.state == NodeState::kActive) {
+      live_domains.insert(node.failure_domain);
+    }
+  }
+  size_t present_count = 0;
+  size_t repaired_count = 0;
+  for (const PlacementGroup& group : topology.placement_groups) {
+    present_count += std::ranges::count_if(group.previous_stores.empty() ? group.stores : group.previous_stores,
+                                           [&](NodeId store) { return topology.nodes.at(store).is_live; });
+    repaired_count += std::min(group.stores.size(), live_domains.size());
+  }
+  return static_cast<double>(repaired_count) / static_cast<double>(std::max<size_t>(present_count, 1));
 }
 
 uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain,

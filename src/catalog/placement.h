@@ -42,6 +42,8 @@ struct StoreObservations {
   // The data of all stores in tenths of the capacity of the active ones, rounded up. It is 10 unless those hold all
   // data and have reported since the last change of the topology.
   uint32_t fill_tenths = 0;
+  // True if several failure domains are down, and a complete repair would fill the live stores.
+  bool lacks_room_for_repair = false;
 
   bool operator==(const StoreObservations&) const = default;
 };
@@ -67,6 +69,10 @@ std::map<NodeId, uint32_t> CountPlacementGroups(const Topology& topology);
 
 // The failure domains in which most of the stores that hold groups are not live.
 size_t CountDownFailureDomains(const Topology& topology);
+
+// An estimate of the factor by which a complete repair multiplies the bytes on the live stores. It is too high by what
+// changes in progress have copied.
+double EstimateRepairGrowth(const Topology& topology);
 
 // The most new data that fits if each failure domain takes at most one copy or fragment of an object, so one large
 // domain adds little.

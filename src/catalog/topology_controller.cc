@@ -116,6 +116,9 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
   }
   observations.fill_tenths =
       is_fill_known ? std::min<uint64_t>(used_bytes / (active_capacity_bytes / 10 + 1) + 1, 10) : 10;
+  observations.lacks_room_for_repair = !observations.failed_stores.empty() && CountDownFailureDomains(topology) > 1 &&
+                                       EstimateRepairGrowth(topology) * static_cast<double>(used_bytes) >
+                                           static_cast<double>(active_capacity_bytes) * kFullStorePercent / 100;
   return observations;
 }
 

@@ -1,9 +1,6 @@
 """The space that repair leaves for writes during an outage."""
 
-import errno
 import time
-
-import pytest
 
 from workload import MIB, get_status, wait_until_consistent, write_files
 
@@ -19,8 +16,6 @@ def wait_until_repair_is_idle(cluster):
         time.sleep(0.5)
 
 
-@pytest.mark.xfail(reason="store3-5: repair during an outage of two stores fills the others, and writes get ENOSPC",
-                   raises=AssertionError, strict=False)
 def test_repair_during_an_outage_of_two_stores_leaves_space_for_writes(create_cluster):
     cluster = create_cluster("--stores", 5, "--gateways", 1, "--set", "store.capacity=100M",
                              "--set", "meta.store_replacement_timeout=3")
@@ -31,8 +26,4 @@ def test_repair_during_an_outage_of_two_stores_leaves_space_for_writes(create_cl
     cluster.kill_nodes("store-0", "store-1")
     wait_until_repair_is_idle(cluster)
     (directory / "new").mkdir()
-    try:
-        write_files(directory / "new", 15)
-    except OSError as error:
-        assert error.errno != errno.ENOSPC, "15 MiB do not fit into a cluster that was 61% full"
-        raise
+    write_files(directory / "new", 15)
