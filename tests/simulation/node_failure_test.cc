@@ -1,4 +1,6 @@
 // Partitions, lost and damaged disks, full disks and changes of membership (I9, I15).
+#include <gtest/gtest-spi.h>
+
 #include "payload/block_checksums.h"
 #include "rpc/schema/store.h"
 #include "simulation/cluster_load.h"
@@ -148,33 +150,54 @@ TEST_F(NodeFailureTest, TwoOfThreeMetaServersWithGoodDisksRecoverUnaided) {
   EXPECT_THAT(Run(client.WritePattern(file, kRange, 3)), IsOk());
 }
 
-TEST_F(NodeFailureTest, OneCheckFindsALostObjectAmongSeveralSamples) {
-  StartCluster({.store_count = 3});
-  SimulatedClient& client = MountVolume();
-  const InodeId file = *Run(client.CreateFile("sparse"));
-  // Each write is one object, and the holes keep compaction from merging them.
-  for (uint64_t index = 0; index < 13'000; ++index) {
-    ASSERT_THAT(Run(client.WritePattern(file, {index * 8 * kKiB, 16}, 1)), IsOk());
+class LostObjectTest : public NodeFailureTest {
+ protected:
+  // The stores lose the 20 objects that follow the first `intact_count`.
+  void LoseNewestObjects(uint64_t intact_count) {
+    StartCluster({.store_count = 3});
+    SimulatedClient& client = MountVolume();
+    const InodeId file = *Run(client.CreateFile("sparse"));
+    // Each write is one object, and the holes keep compaction from merging them.
+    for (uint64_t index = 0; index < intact_count; ++index) {
+      ASSERT_THAT(Run(client.WritePattern(file, {index * 8 * kKiB, 16}, 1)), IsOk());
+    }
+    const std::vector<std::string> stores = cluster_->ListNodes(NodeKind::kStore);
+    for (const std::string& name : stores) {
+      GetHost(name).Kill();
+      GetHost(name).SaveDiskImage();
+      cluster_->StartNode(name);
+      ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+    }
+    CreateFiles(client, 20);
+    for (const std::string& name : stores) GetHost(name).Kill();
+    for (const std::string& name : stores) {
+      GetHost(name).RestoreDiskImage();
+      cluster_->StartNode(name);
+    }
+    cluster_->RunFor(3s);
   }
-  const std::vector<std::string> stores = cluster_->ListNodes(NodeKind::kStore);
-  for (const std::string& name : stores) {
-    GetHost(name).Kill();
-    GetHost(name).SaveDiskImage();
-    cluster_->StartNode(name);
-    ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
-  }
-  CreateFiles(client, 20);
-  for (const std::string& name : stores) GetHost(name).Kill();
-  for (const std::string& name : stores) {
-    GetHost(name).RestoreDiskImage();
-    cluster_->StartNode(name);
-  }
-  cluster_->RunFor(3s);
   // A new leader's first sample begins with the oldest objects.
-  ASSERT_THAT(Run(cluster_->StopNode(cluster_->FindLeader(volume_.group))), IsOk());
-  cluster_->RunFor(2s);
-  EXPECT_THAT(Run(cluster_->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}))->problems,
-              testing::Contains(testing::HasSubstr("at least 20 objects")));
+  std::vector<std::string> ListProblemsUnderNewLeader() {
+    EXPECT_THAT(Run(cluster_->StopNode(cluster_->FindLeader(volume_.group))), IsOk());
+    cluster_->RunFor(2s);
+    return Run(cluster_->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}))->problems;
+  }
+};
+
+TEST_F(LostObjectTest, OneCheckFindsALostObjectAmongSeveralSamples) {
+  ASSERT_NO_FATAL_FAILURE(LoseNewestObjects(13'000));
+  EXPECT_THAT(ListProblemsUnderNewLeader(), testing::Contains(testing::HasSubstr("at least 20 objects")));
+}
+
+// Expected failure, KB27: a check inspects 32,768 objects of a shard, and more only for a bounded time.
+TEST_F(LostObjectTest, OneCheckFindsALostObjectInALargeShard) {
+  ASSERT_NO_FATAL_FAILURE(LoseNewestObjects(40'000));
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) {
+    cluster_->simulator().SetHostLink(name, {.round_trip_time = 80ms});
+  }
+  const std::vector<std::string> problems = ListProblemsUnderNewLeader();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(problems, testing::Contains(testing::HasSubstr("at least 20 objects"))),
+                          "problems");
 }
 
 TEST_F(NodeFailureTest, DrainingMetaServerVotesAfterARestart) {
