@@ -4,7 +4,10 @@
 
 **Shows** in the simulator with sites of 4 Mbit/s: they send a release at least twice, and the hosts' reads take 13 s.
 
-**Cause.** A reader asks a block's owner three times. If the site's queue outlasts those attempts, each reader asks the site too. No fix was tried.
+**Cause.** A reader asks a block's owner three times. If the site's queue outlasts those attempts, each reader asks the site too.
+
+**Failed attempts.** 9 attempts, then 34 with a fetch timeout of 20 s, then also a silence timeout of 10 s. The sites still sent 30 to 32
+copies to 32 hosts. The full link also cuts a site off from the catalog, so that memberships expire and hosts fail over.
 
 **Test.** `CacheGroupTest.ReadersDoNotRepeatAFetchThatQueuesForSecondsAtTheSite`, an expected failure.
 

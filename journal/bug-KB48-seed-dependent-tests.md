@@ -5,8 +5,10 @@
 **Showed as** failures of `PacketLossAtAllGatewaysMovesNoLeaderOrSession` with 2 of 80 other seeds. The report also names one
 failure of `FailingPeerTest/4`, and local clusters that choose the same port; neither has been reproduced.
 
-**Cause.** Not established. A client takes its gateway for slow and moves its session. Of the seeds from 2 to 135, only the last showed that.
+**Cause.** In the one traced run, `IsMuchSlower` took the client's gateway for slow twice in a row. About 1 seed in 100 does that.
+The ports were random, and a stopped node's port is free, so a new cluster could take it.
 
-**Fix.** None yet.
+**Fix.** Ports are taken in sequence from a counter that one user's commands share, so a port recurs only after 22,767 others.
+The moves remain. Waiting for the pending retransmission before the second comparison did not help: 4 of 300 seeds moved a session.
 
-**Test.** Expected to fail: `SlowNodeTest.PacketLossAtAllGatewaysMovesNoSessionWithAnySeed`.
+**Test.** `PortReservationTest.LaterReservationsAvoidReleasedPorts`. Expected to fail: `SlowNodeTest.PacketLossAtAllGatewaysMovesNoSessionWithAnySeed`.

@@ -10,4 +10,5 @@
 - **Cost:** Up to 600 ms of inspections per large shard and check, and every 30 s.
 - **Test:** `test_status_names_the_revoked_certificate_of_a_node`, `OneCheckFindsALostObjectAmongSeveralSamples`,
   `test_bind_mount_counts_as_a_use_of_its_release`
-- **No expected failure:** the sampling of a larger shard has no test. 20 s of small writes made only 6,145 objects.
+- **Expected failure:** `OneCheckFindsALostObjectInALargeShard`. A check that must answer within 3 s cannot inspect a shard
+  of any size. Later checks continue where it stopped, and keep reporting what they have found.

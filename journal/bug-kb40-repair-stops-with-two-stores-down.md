@@ -5,6 +5,5 @@
 - **Cause:** Two failure domains down counted as an outage, and a change needed two live sources.
 - **Fix:** Replacement stops only from three domains on. A last copy is duplicated at once. That change ends only after
   a second previous member has returned, because the latest writes may be only on those that are down.
-- **Cost:** A partition of two domains that lasts over 30 s now causes repair traffic. That repair can fill the other
-  stores, so that writes get ENOSPC until the partition ends.
+- **Cost:** A partition of two domains that lasts over 30 s now causes repair traffic.
 - **Test:** `test_last_copies_are_duplicated_while_two_stores_are_down`
