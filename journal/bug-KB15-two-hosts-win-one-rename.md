@@ -10,3 +10,5 @@ that the kernel repeats the call once. The repetition is the cost. The second re
 with `--kernel-cache`, and is lost if another hidden caller checks the directory in between.
 
 Test: `OnlyOneOfTwoEqualRenamesSucceeds`, again for all kinds of caller, in `simulation_test`.
+
+Expected failure: `test_only_one_hidden_caller_renames_a_name_to_a_cached_target`.

@@ -1,10 +1,14 @@
-# An SMB shared lock ends with another handle (open)
+# An SMB shared lock ended with another handle
 
 Found by an independent model-run test of the connectors, also on a local disk.
 
-Cause: smbd takes one POSIX lock for both handles, and closes the descriptor that has it.
+Cause: Samba's `posix_lock_list` omits each range that its process has already locked, which suits locks of a process. But smbd
+takes locks of open file descriptions. So the second handle had none, and the first handle's close ended the only one. An
+unlock through the second handle ended nothing.
 
-Fix: None. The mount sees only a regular close, and keeping the lock beyond it would exclude other hosts after the last SMB
-lock.
+Fix: All handles that one smbd has opened on a file have one lock owner, whose locks end with an unlock through any of them,
+or with the last of them. Handles from before a takeover from 0.3 keep their own owners.
 
-Test: `test_shared_smb_lock_outlives_other_handle`.
+Cost: Each open with `O_NONBLOCK` reads the caller's name from `/proc`.
+
+Test: `test_shared_smb_lock_lasts_as_long_as_either_handle_has_it`.

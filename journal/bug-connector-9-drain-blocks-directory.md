@@ -8,6 +8,9 @@
   without a lock (`DeferredCalls`). Admitting the creation and omitting the file from the snapshot was rejected: a
   release could then have a later file without an earlier one.
 - **Cost:** the directory is still locked for 30 ms by a creation, and for 0.6 s by an unlink or rename. The call has
-  no second repetition, so an ESTALE with another cause in that same call reaches the program. Callers without a thread
-  id, and all in the first minute after a restart, wait as before.
-- **Test:** `test_directory_stays_readable_while_a_call_in_it_waits` in `tests/integration/test_drain_waits.py`.
+  no second repetition, so an ESTALE with another cause in that same call reaches the program. Calls that are being repeated
+  are in retained memory, so a successor asks for no second repetition.
+- **Open:** callers without a thread id wait as before. Their second path walk cannot be told from the calls of the
+  writers for which the drain waits: LOOKUP and GETATTR have no lock owner. Delaying those would block these writers.
+- **Test:** `test_directory_stays_readable_while_a_call_in_it_waits` in `tests/integration/test_drain_waits.py`, and the
+  test after it.

@@ -7,9 +7,14 @@
   handler for SIGTERM. `truncate` registered its caller as a writer that no close would ever remove.
 - **Fix:** `EmptyFileHolders` exempts standard errors, and SIGTERM if the opener exits with 0; locked files are exempt
   too. Exempting every job that exits with 0 was rejected: a runner that kills its renderer does so too. Open: an empty
-  standard output is marked if a helper gets SIGKILL, or gets SIGTERM in a job that fails. So is the log of a failing
-  program with a handler. Counting only an exit from inside the handler was tried and withdrawn: a Python or Go writer
-  that exits with 1 after SIGTERM then had its partial file released, which is worse than a blocked publish.
+  standard output is marked if a helper gets SIGKILL, or gets SIGTERM in a job that fails. Neither can be told
+  from a killed renderer that had not written yet.
+- **Failing programs:** counting only an exit from inside the handler was tried and withdrawn: a Python or Go writer
+  that exits with 1 after SIGTERM then had its partial file released. Now a failure is exempt if `SignalTracer` has
+  observed the whole life of the process and no handled signal, routine ones such as SIGCHLD aside. So it still counts
+  on a mount that root did not make, for a process that is older than the serving process, and for a JVM that has
+  handled SIGSEGV.
 - **Cost:** each close of an empty file reads `/proc` on a worker thread.
 - **Test:** `test_jobs_that_end_their_helpers_leave_no_mark` and the three tests after it in
-  `tests/integration/test_interrupted_writers.py`. Expected to fail: `test_failing_job_with_a_signal_handler_leaves_no_mark`.
+  `tests/integration/test_interrupted_writers.py`. `test_failing_job_with_a_signal_handler_is_marked_only_after_a_signal`.
+- **Expected failure:** `test_job_that_kills_a_helper_leaves_no_mark_on_its_empty_output`.

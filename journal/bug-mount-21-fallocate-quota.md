@@ -8,3 +8,5 @@ Fix: From feature version 4 the shard subtracts only the extents in the range, f
 GiB, and is lenient about the existing part of the file beyond that.
 
 Test: `test_allocation_counts_only_data_in_its_range`.
+
+Expected failure: `test_allocation_of_a_large_hole_fails_beyond_the_quota`.

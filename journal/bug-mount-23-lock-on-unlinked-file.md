@@ -8,3 +8,5 @@ Fix: An unlock of a reclaimed inode succeeds. Until then changes still fail, bec
 before it removed the file.
 
 Test: `test_unlock_of_lost_lock_ends_errors`.
+
+Expected failure: `test_lock_on_unlinked_file_survives_the_expiry_of_its_session`.

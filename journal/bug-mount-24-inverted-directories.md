@@ -7,3 +7,5 @@ Cause: The kernel refuses to move an entry below its own descendant.
 Fix: Such a lookup gets the alias node. It needs a mount made by root.
 
 Test: `test_directory_is_found_below_its_former_child`.
+
+Expected failure: `test_uninspectable_caller_finds_directory_below_its_former_child`.

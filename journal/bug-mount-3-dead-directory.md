@@ -11,3 +11,5 @@ EIO. A second node id was rejected, because notifications would miss it. Limits:
 whose lookup the previous server has answered.
 
 Test: `test_reverted_directory_has_its_files`.
+
+Expected failure: `test_reverted_directory_has_its_files_after_a_restart_during_its_removal`.

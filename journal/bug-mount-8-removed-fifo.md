@@ -8,3 +8,5 @@ Fix: The mount answers from the FIFO's last attributes. It has those of the 16,3
 restart.
 
 Test: `test_open_fifo_outlives_its_inode`.
+
+Expected failure: `test_open_fifo_outlives_its_inode_and_a_restart`.

@@ -46,6 +46,7 @@ enum class RecordKind : uint32_t {
   kSnapshotPin,
   kRemovedDirectory,
   kWriteLease,
+  kRepeatedCall,
 };
 
 class RetainedRecord;

@@ -65,17 +65,19 @@ def test_directory_stays_readable_while_a_call_in_it_waits(assets_cluster, call)
     assert (root / "new").exists() == (call != "unlink")
 
 
-@pytest.mark.xfail(reason="connector-9: a restarted mount waits with the directory's lock held", raises=AssertionError)
 def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets_cluster):
     mount = assets_cluster.mount("assets")
     mount.kill_server()
     with ThreadPoolExecutor() as executor:
         with open(mount.path / "frame", "wb"):
             publisher = start_long_drain(assets_cluster)
-            executor.submit(CALLS["creation"], mount.path)
+            waiter = executor.submit(CALLS["creation"], mount.path)
             time.sleep(1)
             finished_listings, _ = wait([executor.submit(os.listdir, mount.path)], timeout=3)
+            mount.kill_server()  # The successor must not ask the kernel for another repetition.
+            time.sleep(1)
         publisher.wait(60)
+        waiter.result(60)
     assert finished_listings
 
 

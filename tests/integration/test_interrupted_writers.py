@@ -24,7 +24,6 @@ os.close(descriptor)
 worker = threading.Thread(target=ctypes.memset, args=(address, 1, 4096)); worker.start(); worker.join()
 """
 KILL_STATEMENT = "os.kill(os.getpid(), signal.SIGKILL)"
-KERNEL_VERSION = tuple(int(number) for number in os.uname().release.split("-")[0].split(".")[:2])
 
 
 @pytest.fixture
@@ -155,10 +154,13 @@ def test_killed_mapper_is_noticed_after_its_writing_thread_has_ended(assets_clus
     check_causes(assets_cluster, {"/killed": "writer-killed"})
 
 
-@pytest.mark.xfail(KERNEL_VERSION < (6, 15), reason="release-3: a reaped process has no exit status",
-                   raises=AssertionError)
-def test_killed_mapper_without_dirty_pages_is_noticed(assets_cluster):
-    mount = assets_cluster.mount("assets")
+def use_old_pidfds(cluster, tmp_path, *compiler_options):
+    run("gcc", "-shared", "-fPIC", *compiler_options, "-o", tmp_path / "mock.so",
+        Path(__file__).with_name("mock_linux_6_12.c"))
+    cluster.command_prefix = ["env", f"LD_PRELOAD={tmp_path}/mock.so"]
+
+
+def kill_mapper_without_dirty_pages(mount):
     writer = start_python(PRELUDE + MAPPING_SCRIPT + "libc.msync(address, 8192, 4); print(flush=True); input()",
                           mount.path / "texture")
     assert writer.stdout.readline()
@@ -170,6 +172,17 @@ def test_killed_mapper_without_dirty_pages_is_noticed(assets_cluster):
         writer.wait(60)
     finally:
         os.kill(mount_process_id, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("has_old_pidfds", [False, pytest.param(True, marks=requires_root)], ids=["host", "6.12"])
+def test_killed_mapper_without_dirty_pages_is_noticed(assets_cluster, tmp_path, has_old_pidfds):
+    if has_old_pidfds:
+        if not os.path.exists("/proc/net/connector") or os.readlink("/proc/self/ns/pid") != "pid:[4026531836]":
+            pytest.skip("the process connector needs the host's namespaces")
+        use_old_pidfds(assets_cluster, tmp_path)
+    mount = assets_cluster.mount("assets")
+    run_writer(mount.path / "whole", MAPPING_SCRIPT + "libc.msync(address, 8192, 4)")
+    kill_mapper_without_dirty_pages(mount)
     check_causes(assets_cluster, {"/texture": "writer-killed"})
 
 
@@ -186,6 +199,16 @@ def test_killed_child_marks_a_file_that_stays_empty(assets_cluster):
     run("sh", "-c", "exec 2> pipeline.log; yes | head -n 1 > /dev/null", cwd=root)
     run_writer(root / "pool.log", "import multiprocessing\nwith multiprocessing.Pool(2) as pool: pool.map(abs, [1])")
     check_causes(assets_cluster, {"/truncated": "writer-killed", "/created": "writer-killed"})
+
+
+def test_killed_child_marks_an_empty_file_after_a_restart_of_the_mount(assets_cluster):
+    mount = assets_cluster.mount("assets")
+    with open(mount.path / "empty", "wb", buffering=0) as file:
+        mount.kill_server()
+        child = subprocess.Popen(["sleep", "600"], stdout=file)
+        child.kill()
+        child.wait()
+    check_causes(assets_cluster, {"/empty": "writer-killed"})
 
 
 POOL_SCRIPT = """import multiprocessing
@@ -247,23 +270,8 @@ os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(
     check_causes(assets_cluster, {"/15": "writer-killed", "/143": "writer-killed"})
 
 
-@pytest.mark.xfail(reason="copy3-4: any failure of a program with a SIGTERM handler looks like a kill",
-                   raises=AssertionError)
-def test_failing_job_with_a_signal_handler_leaves_no_mark(assets_cluster):
-    root = assets_cluster.mount("assets").path
-    run("bash", "-c", "bash -c 'trap : EXIT; echo failed; exit 1' > failure; true", cwd=root)
-    check_causes(assets_cluster, {})
-
-
 def test_writer_that_exits_with_1_after_a_signal_marks_its_file(assets_cluster):
     run_writer(assets_cluster.mount("assets").path / "half", make_handler_script("os._exit(1)"))
-    check_causes(assets_cluster, {"/half": "writer-killed"})
-
-
-@pytest.mark.xfail(reason="KB16: a handler that closes the file looks like a finished program", raises=AssertionError)
-def test_writer_whose_signal_handler_closes_its_file_marks_it(assets_cluster):
-    run_writer(assets_cluster.mount("assets").path / "half",
-               make_handler_script("(os.close(descriptor), os._exit(143))"))
     check_causes(assets_cluster, {"/half": "writer-killed"})
 
 

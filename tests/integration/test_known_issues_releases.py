@@ -8,7 +8,8 @@ import pytest
 from harness import ROWAN_BINARY, wait_until
 from mount_support import requires_root
 from release_support import SmallChannel, kill_supervisors, start_job
-from test_interrupted_writers import KILL_STATEMENT, MAPPING_SCRIPT, check_causes, make_handler_script, run_writer
+from test_interrupted_writers import (KILL_STATEMENT, MAPPING_SCRIPT, check_causes, kill_mapper_without_dirty_pages,
+                                      run_writer, use_old_pidfds)
 from test_release_jobs import STALE_MESSAGE, format_orphan_script
 
 
@@ -17,24 +18,6 @@ def assets_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--gateways", 1, "--stores", 3)
     cluster.run("volume", "create", "assets")
     return cluster
-
-
-@pytest.mark.xfail(reason="KB16: a handler that exits with 0 looks like a finished program", raises=AssertionError)
-def test_writer_whose_signal_handler_exits_with_zero_marks_its_file(assets_cluster):
-    run_writer(assets_cluster.mount("assets").path / "half", make_handler_script("os._exit(0)"))
-    check_causes(assets_cluster, {"/half": "writer-killed"})
-
-
-@requires_root
-@pytest.mark.xfail(reason="KB16: the exit status needs the ptrace permission", raises=AssertionError)
-def test_untraceable_writer_that_exits_from_a_signal_handler_marks_its_file(assets_cluster):
-    assets_cluster.command_prefix = ["setpriv", "--bounding-set=-sys_ptrace"]
-    root = assets_cluster.mount("assets").path
-    root.chmod(0o777)
-    run_writer(root / "half", make_handler_script("os._exit(143)"),
-               "setpriv", "--reuid=1000", "--regid=1000", "--clear-groups")
-    (root / "half").stat()
-    check_causes(assets_cluster, {"/half": "writer-killed"})
 
 
 @requires_root
@@ -55,24 +38,23 @@ def test_killed_mapper_outside_the_pid_namespace_marks_its_file(assets_cluster):
             mount.kill()
 
 
-@pytest.mark.xfail(reason="KB16: a restarted mount does not observe the children that inherit an open file",
+@pytest.mark.xfail(reason="KB20: setting the hard RLIMIT_LOCKS and RLIMIT_RTTIME removes the job's tag",
                    raises=AssertionError)
-def test_killed_child_marks_an_empty_file_after_a_restart_of_the_mount(assets_cluster):
-    mount = assets_cluster.mount("assets")
-    with open(mount.path / "empty", "wb", buffering=0) as file:
-        mount.kill_server()
-        child = subprocess.Popen(["sleep", "600"], stdout=file)
-        child.kill()
-        child.wait()
-    check_causes(assets_cluster, {"/empty": "writer-killed"})
-
-
-@pytest.mark.xfail(reason="KB20: setting the hard RLIMIT_LOCKS removes the job's tag", raises=AssertionError)
-def test_orphaned_job_that_sets_its_hard_lock_limit_keeps_its_tag(create_cluster, fuse):
+def test_orphaned_job_that_sets_its_hard_limits_keeps_its_tag(create_cluster, fuse):
     channel = SmallChannel(create_cluster)
     channel.publish("one")
     root = channel.mount().path
-    job = start_job([root], "ulimit -x 100;" + format_orphan_script(root / "current/assets/version"))
+    job = start_job([root], "ulimit -x 100 -R 1000000;" + format_orphan_script(root / "current/assets/version"))
     kill_supervisors(job, 2)
     channel.publish("two")
     assert STALE_MESSAGE in job.communicate("\n", 60)[0]
+
+
+@requires_root
+@pytest.mark.xfail(reason="release-3: the process connector exists only in the host's network namespace",
+                   raises=AssertionError)
+def test_killed_mapper_is_noticed_without_pidfd_status_in_a_network_namespace(assets_cluster, tmp_path):
+    # Such a mount could not reach the cluster, so only its netlink sockets are refused.
+    use_old_pidfds(assets_cluster, tmp_path, "-DREFUSES_CONNECTOR")
+    kill_mapper_without_dirty_pages(assets_cluster.mount("assets"))
+    check_causes(assets_cluster, {"/texture": "writer-killed"})

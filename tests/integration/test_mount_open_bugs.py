@@ -1,10 +1,8 @@
 """Known faults of names, locks and signals in a live mount."""
 
 import contextlib
-import fcntl
 import os
 import signal
-import struct
 import subprocess
 from pathlib import Path
 
@@ -12,12 +10,8 @@ import pytest
 
 from harness import wait_until
 from harness.processes import ROWAN_BINARY, find_pid_file_owner
-from harness.samba import share_directory
-from harness.smb_session import FILE_OPEN, GENERIC_WRITE, SmbSession
-from mount_support import requires_root, start_python, try_lock
+from mount_support import requires_root, start_python
 
-GENERIC_READ = 0x80000000
-SMB_LOCK, SMB_SHARED_LOCK, SMB_UNLOCK = 10, 0x11, 0x4
 # Writes once before a line of input, and once after it.
 WRITER = """
 import os, sys
@@ -97,25 +91,3 @@ def test_path_descriptor_outlives_removal(cluster):
         assert os.path.exists(f"/proc/self/fd/{descriptor}")
     finally:
         os.close(descriptor)
-
-
-@requires_root
-@pytest.mark.xfail(reason="connector-12: smbd ends a shared lock with another handle", raises=AssertionError)
-def test_shared_smb_lock_outlives_other_handle(cluster):
-    exported, other = cluster.mount("shots").path, cluster.mount("shots").path
-    (other / "database").write_bytes(bytes(32))
-    with share_directory(cluster, exported) as client:
-        session = SmbSession(client.port, os.urandom(16))
-
-        def set_lock(file_id, flags):
-            session.send_request(SMB_LOCK, struct.pack("<HH4x16sQQI4x", 48, 1, file_id, 0, 10, flags))
-
-        file_ids = []
-        for _ in range(2):
-            session.start_create("database", GENERIC_READ | GENERIC_WRITE, FILE_OPEN)
-            file_ids.append(session.receive_reply()[64:80])
-            set_lock(file_ids[-1], SMB_SHARED_LOCK)
-        set_lock(file_ids[0], SMB_UNLOCK)
-        session.close_file(file_ids[0])
-        with open(other / "database", "r+b") as file:
-            assert not becomes_true(lambda: try_lock(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB, 10))

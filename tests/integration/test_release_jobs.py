@@ -36,7 +36,8 @@ def test_pin_does_not_apply_to_another_channel_on_the_same_path(channel):
     assert STALE_MESSAGE in job.communicate("\n", 60)[0]
 
 
-@pytest.mark.parametrize("mount_count, prologue", [(1, "ulimit -S -x 100;"), (4, "")], ids=["soft limit", "four pins"])
+@pytest.mark.parametrize("mount_count, prologue", [(1, "ulimit -S -x 100;"), (1, "ulimit -x 100;"), (4, "")],
+                         ids=["soft limit", "hard limit", "four pins"])
 def test_orphaned_job_keeps_its_tag(channel, mount_count, prologue):
     roots = [channel.mount().path for _ in range(mount_count)]
     paths = " ".join(f"{root}/current/assets/version" for root in roots)

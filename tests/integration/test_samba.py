@@ -4,6 +4,7 @@ import fcntl
 import os
 import re
 import signal
+import struct
 import subprocess
 
 import pytest
@@ -147,6 +148,32 @@ def test_file_of_a_crashed_application_is_not_released(cluster, fuse):
             session.write_file(file_id := session.create_file("texture"), b"first half")
             session.close_file(file_id)  # What the client's operating system sends for the application.
             assert cluster.run("release", "publish", "assets", check=False).returncode != 0
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write-back"])
+def test_copy_that_ends_before_its_announced_size_stays_unfinished(cluster, fuse, options):
+    set_info, end_of_file_class, chunk_bytes = 17, 20, 64 << 10
+    cluster.run("volume", "create", "assets")
+    with share_directory(cluster, cluster.mount("assets", *options).path) as client:
+        session = SmbSession(client.port, os.urandom(16))
+
+        def set_size(file_id, size):
+            session.send_request(set_info, struct.pack("<HBBIH6x16sQ", 33, 1, end_of_file_class, 8, 96, file_id, size))
+
+        with session.connection:
+            for name, first_size, data_bytes, last_size in (
+                    ("abandoned", MIB, chunk_bytes, None), ("whole", chunk_bytes, chunk_bytes, None),
+                    ("shortened", MIB, chunk_bytes, chunk_bytes), ("extended", None, chunk_bytes, MIB),
+                    ("reserved", MIB, 0, None), ("header", MIB, 4096, None)):
+                file_id = session.create_file(name)
+                if first_size:
+                    set_size(file_id, first_size)
+                if data_bytes:
+                    session.write_file(file_id, bytes(data_bytes))
+                if last_size:
+                    set_size(file_id, last_size)
+                session.close_file(file_id)
+            wait_for_causes(cluster, {"/abandoned": "writer-killed"})
 
 
 def close_share(client):

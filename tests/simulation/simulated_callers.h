@@ -55,7 +55,9 @@ class SimulatedCallers final : public CallerInspector {
   std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t) override { return nullptr; }
   bool HasExited(pid_t) override { return false; }
   pid_t FindProcess(pid_t id) override { return id; }
+  uint64_t FindLastTerminationSignal(pid_t) override { return 0; }
   bool IsUnmountCommand(pid_t) override { return false; }
+  bool IsSambaServer(pid_t) override { return false; }
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }
   bool MayBeSambaCleanup(pid_t) override { return true; }
   Task<bool> MayHaveSharedWritableMapping(pid_t, uint64_t) override { co_return false; }

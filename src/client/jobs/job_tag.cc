@@ -25,6 +25,7 @@ struct Resource {
   std::string_view description;  // As in /proc/PID/limits.
 };
 constexpr Resource kResources[] = {{RLIMIT_LOCKS, "Max file locks"}, {RLIMIT_RSS, "Max resident set"}};
+constexpr Resource kBackupResource{RLIMIT_RTTIME, "Max realtime timeout"};
 
 // The bit offset of the first slot of `limit` that has `tag`.
 std::optional<int> FindSlot(uint64_t limit, uint64_t tag) {
@@ -51,6 +52,19 @@ rlimit ReadLimit(pid_t thread_id, const Resource& resource) {
   return {RLIM_INFINITY, RLIM_INFINITY};
 }
 
+// Returns false if the limit has no empty slot.
+Result<bool> AddTagToLimit(uint32_t tag, const Resource& resource) {
+  rlimit limit = ReadLimit(0, resource);
+  if (FindSlot(limit.rlim_max, tag)) return true;
+  const std::optional<int> offset = FindSlot(limit.rlim_max, kEmptySlot);
+  if (!offset) return false;
+  limit.rlim_max = std::min<uint64_t>(limit.rlim_max, kEmptyMark) - ((kEmptySlot - tag) << *offset);
+  // A mount of release 0.3 reads only the soft RLIMIT_LOCKS.
+  limit.rlim_cur = resource.id == RLIMIT_LOCKS ? limit.rlim_max : std::min(limit.rlim_cur, limit.rlim_max);
+  if (setrlimit(resource.id, &limit) != 0) return MakeSystemError(errno, "cannot tag the job");
+  return true;
+}
+
 }  // namespace
 
 uint32_t ComputeJobTag(std::string_view mount_point) {
@@ -58,15 +72,10 @@ uint32_t ComputeJobTag(std::string_view mount_point) {
 }
 
 Status AddJobTag(uint32_t tag) {
+  ROWAN_RETURN_IF_ERROR(AddTagToLimit(tag, kBackupResource));
   for (const Resource& resource : kResources) {
-    rlimit limit = ReadLimit(0, resource);
-    if (FindSlot(limit.rlim_max, tag)) return {};
-    const std::optional<int> offset = FindSlot(limit.rlim_max, kEmptySlot);
-    if (!offset) continue;
-    limit.rlim_max = std::min<uint64_t>(limit.rlim_max, kEmptyMark) - ((kEmptySlot - tag) << *offset);
-    // A mount of release 0.3 reads only the soft RLIMIT_LOCKS.
-    limit.rlim_cur = resource.id == RLIMIT_LOCKS ? limit.rlim_max : std::min(limit.rlim_cur, limit.rlim_max);
-    return setrlimit(resource.id, &limit) == 0 ? Status() : MakeSystemError(errno, "cannot tag the job");
+    ROWAN_ASSIGN_OR_RETURN(const bool is_added, AddTagToLimit(tag, resource));
+    if (is_added) return {};
   }
   return MakeError(ErrorCode::kNotSupported,
                    "cannot tag the job: it has pins on six mounts, or its hard RLIMIT_LOCKS and RLIMIT_RSS are finite");
@@ -78,9 +87,10 @@ bool HasJobTag(pid_t thread_id, uint32_t tag) {
     const rlimit limit = ReadLimit(thread_id, resource);
     // A `release exec` of release 0.3 tags only the soft limit.
     if (FindSlot(limit.rlim_max, tag) || FindSlot(limit.rlim_cur, tag)) return true;
-    if (FindSlot(limit.rlim_max, kEmptySlot)) break;
+    // The limit is intact, and no tag has gone to the next one.
+    if (resource.id == RLIMIT_LOCKS && FindSlot(limit.rlim_max, kEmptySlot)) return false;
   }
-  return false;
+  return FindSlot(ReadLimit(thread_id, kBackupResource).rlim_max, tag).has_value();
 }
 
 }  // namespace rowan

@@ -3,7 +3,8 @@
 // The mark is in the hard RLIMIT_LOCKS, which Linux does not enforce, which survives fork, exec, setsid and a cleared
 // environment, and which only a privileged process can raise. It has three slots, one for each mount on which the
 // process's ancestors pinned a release. An empty slot has all bits set, so filling it lowers the limit. RLIMIT_RSS,
-// also unenforced, has three more, which are used if the first limit is full or has another value.
+// also unenforced, has three more, which are used if the first limit is full or has another value. RLIMIT_RTTIME,
+// which no process can reach with such a value, has a copy of the first three, for a job that sets its RLIMIT_LOCKS.
 #pragma once
 
 #include <sys/types.h>

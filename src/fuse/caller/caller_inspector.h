@@ -57,8 +57,10 @@ enum class ExitKind : uint8_t {
 class ProcessMonitor {
  public:
   virtual ~ProcessMonitor() = default;
-  // As CallerInspector::IsBeingKilled. Since Linux 6.15 it also answers after the process has been reaped.
+  // As CallerInspector::IsBeingKilled. It also answers after the process has been reaped, as far as the kernel tells.
   virtual bool WasKilled() const = 0;
+  // Empty until the process has ended. Then whether its exit status is known to differ from 0.
+  virtual std::optional<bool> HasFailed() const = 0;
 };
 
 class CallerInspector {
@@ -96,9 +98,12 @@ class CallerInspector {
 
   // Its process, whose id is 0 if it is unknown.
   virtual pid_t FindProcess(pid_t thread_id) = 0;
-  // May return null.
+  // Grows whenever the process runs a handler for SIGINT or SIGTERM. Always 0 where that cannot be observed.
+  virtual uint64_t FindLastTerminationSignal(pid_t process_id) = 0;
+  // May return null, unless FindLastTerminationSignal has returned a signal.
   virtual std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) = 0;
   virtual bool IsUnmountCommand(pid_t thread_id) = 0;
+  virtual bool IsSambaServer(pid_t process_id) = 0;
   // The inode numbers of the TCP sockets of an smbd. Empty for another program.
   virtual std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) = 0;
   // False only if the smbd is certain to close a file for its client's CLOSE.

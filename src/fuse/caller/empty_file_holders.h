@@ -8,19 +8,19 @@
 
 namespace rowan {
 
-class EmptyFileHolders {
- public:
+struct EmptyFileHolders {
   // Call it for each FLUSH of a writable handle while the file `node` is empty.
   Task<> RecordClose(CallerInspector& inspector, pid_t thread_id, uint64_t node, bool is_opener);
   bool HasKilledWriter() const {
-    return !is_standard_error_ && (has_killed_holder_ || (has_terminated_holder_ && !has_successful_opener_));
+    return !is_standard_error && (has_killed_holder || (has_terminated_holder && !has_successful_opener));
   }
 
- private:
-  bool is_standard_error_ = false;
-  bool has_killed_holder_ = false;
-  bool has_terminated_holder_ = false;
-  bool has_successful_opener_ = false;
+  bool operator==(const EmptyFileHolders&) const = default;
+
+  bool is_standard_error = false;
+  bool has_killed_holder = false;
+  bool has_terminated_holder = false;
+  bool has_successful_opener = false;
 };
 
 }  // namespace rowan

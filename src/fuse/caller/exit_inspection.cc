@@ -2,13 +2,16 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <cstring>
 
+#include "base/log.h"
 #include "fuse/caller/proc_inspector.h"
 
 namespace rowan {
@@ -16,6 +19,7 @@ namespace {
 
 constexpr size_t kParentField = 4;
 constexpr size_t kFlagsField = 9;
+constexpr size_t kStartTimeField = 22;
 constexpr size_t kExitStatusField = 52;
 constexpr uint64_t kForkedWithoutExecFlag = 0x40;  // PF_FORKNOEXEC.
 constexpr uint64_t kSignaledFlag = 0x400;          // PF_SIGNALED.
@@ -50,8 +54,9 @@ int GetTerminationSignal(int status) {
 // exiting, so its process is not in that part of execve.
 bool IsExiting(pid_t thread_id) { return ReadProcessFile(thread_id, "statm").starts_with("0 "); }
 
-bool HasSigtermHandler(pid_t thread_id) {
-  const std::vector<uint64_t> masks = ParseStatusField(ReadProcessFile(thread_id, "status"), "SigCgt", 16);
+// `mask_name` is a line of /proc/TID/status.
+bool HasSigtermInMask(pid_t thread_id, std::string_view mask_name) {
+  const std::vector<uint64_t> masks = ParseStatusField(ReadProcessFile(thread_id, "status"), mask_name, 16);
   return !masks.empty() && (masks.front() & (uint64_t{1} << (SIGTERM - 1))) != 0;
 }
 
@@ -75,35 +80,84 @@ bool IsExitStatusHidden(pid_t thread_id) {
   return readlink(fmt::format("/proc/{}/exe", thread_id).c_str(), &target, 1) < 0 && errno == EACCES;
 }
 
-class PidfdMonitor final : public ProcessMonitor {
+bool HasPidfdExitStatus() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "6.15") >= 0;
+}
+
+}  // namespace
+
+class ProcInspector::PidfdMonitor final : public ProcessMonitor {
  public:
-  PidfdMonitor(CallerInspector& inspector, pid_t process_id)
+  PidfdMonitor(ProcInspector& inspector, pid_t process_id)
       : inspector_(inspector),
         process_id_(process_id),
         pidfd_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))) {}
 
-  // The pidfd has the status from the moment when /proc loses it, so it is read second.
   bool WasKilled() const override {
-    const bool is_being_killed = inspector_.IsBeingKilled(process_id_);
-    PidfdInfo info{.mask = kPidfdInfoExit};
-    if (ioctl(pidfd_.get(), kPidfdGetInfo, &info) != 0 || (info.mask & kPidfdInfoExit) == 0) return is_being_killed;
-    return is_being_killed || GetTerminationSignal(info.exit_status) != 0;
+    return inspector_.IsBeingKilled(process_id_) || GetTerminationSignal(FindReapedStatus()) != 0;
+  }
+
+  std::optional<bool> HasFailed() const override {
+    const bool is_exiting = IsExiting(process_id_) && !IsExitStatusHidden(process_id_);
+    if (is_exiting && ReadStatNumber(process_id_, kExitStatusField) != 0) return true;
+    const bool has_ended = is_exiting || HasThreadExited(process_id_);
+    if (FindReapedStatus() != 0) return true;
+    return has_ended ? std::optional(false) : std::nullopt;
+  }
+
+  // A later event is that of another process with the same id.
+  void RecordFailedExit(int wait_status) {
+    if (reported_status_ == 0) reported_status_ = wait_status;
   }
 
  private:
-  CallerInspector& inspector_;
+  // 0 if it is unknown. It is known from the moment when /proc loses it, so callers read /proc first.
+  int FindReapedStatus() const {
+    PidfdInfo info{.mask = kPidfdInfoExit};
+    if (ioctl(pidfd_.get(), kPidfdGetInfo, &info) == 0 && (info.mask & kPidfdInfoExit) != 0) return info.exit_status;
+    inspector_.exit_listener_.ReadEvents();
+    return reported_status_;
+  }
+
+  ProcInspector& inspector_;
   const pid_t process_id_;
   const FileDescriptor pidfd_;
+  int reported_status_ = 0;
 };
 
-}  // namespace
+void ProcInspector::StartProcessEvents() {
+  // Programs handle these signals routinely, and so they do the real-time ones.
+  constexpr std::array kRoutineSignals{SIGALRM, SIGCHLD, SIGCONT, SIGIO, SIGPROF, SIGURG, SIGVTALRM, SIGWINCH};
+  Status status = termination_signals_.Start(fmt::format("sig == {} || sig == {}", SIGINT, SIGTERM));
+  if (status.ok()) {
+    status = other_signals_.Start(
+        fmt::format("sig < {} && sig != {}", __SIGRTMIN, fmt::join(kRoutineSignals, " && sig != ")));
+  }
+  if (!status.ok()) LogInfo("a writer that closes its file after a signal will look finished: {}", status);
+  if (HasPidfdExitStatus()) return;
+  status = exit_listener_.Start(runtime_);
+  if (!status.ok()) LogInfo("a killed writer that has only a clean mapping may look finished: {}", status);
+}
+
+void ProcInspector::RecordFailedExit(pid_t process_id, int wait_status) {
+  const auto* const cached = process_monitors_.Find(process_id);
+  if (const auto monitor = cached != nullptr ? cached->lock() : nullptr) monitor->RecordFailedExit(wait_status);
+}
+
+// A process that blocks SIGTERM may have received it with `sigwait` or a signalfd, which the tracepoint does not show.
+bool ProcInspector::MayHaveHandledSignal(pid_t thread_id) {
+  const pid_t process_id = FindProcess(thread_id);
+  return HasSigtermInMask(process_id, "SigBlk") ||
+         other_signals_.MayHaveHandledSignal(process_id, ReadStatNumber(process_id, kStartTimeField));
+}
 
 // do_exit sets the exit status, then drops the address space, and then closes the files.
 bool ProcInspector::IsBeingKilled(pid_t thread_id) {
   if (!IsExiting(thread_id)) return false;
-  // No trace remains of a signal that has been handled, so any failure of a program with a handler may be due to one.
   if (const auto status = static_cast<int>(ReadStatNumber(thread_id, kExitStatusField)); status != 0) {
-    return GetTerminationSignal(status) != 0 || HasSigtermHandler(thread_id);
+    return GetTerminationSignal(status) != 0 ||
+           (HasSigtermInMask(thread_id, "SigCgt") && MayHaveHandledSignal(thread_id));
   }
   // A thread that calls `exit` signals the other threads of its process, but not itself.
   return IsExitStatusHidden(thread_id) && HasFlag(thread_id, kSignaledFlag) &&
@@ -130,6 +184,7 @@ Task<bool> ProcInspector::IsStandardError(pid_t thread_id, uint64_t node) {
 
 // All files of a process share one monitor, and so one descriptor.
 std::shared_ptr<ProcessMonitor> ProcInspector::MonitorProcess(pid_t process_id) {
+  exit_listener_.ReadEvents();  // One of them may be that of an earlier process with this id.
   if (const auto* cached = process_monitors_.Find(process_id)) {
     if (auto monitor = cached->lock()) return monitor;
   }

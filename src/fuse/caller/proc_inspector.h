@@ -3,6 +3,8 @@
 
 #include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/exit_listener.h"
+#include "fuse/caller/signal_tracer.h"
 #include "runtime/batcher.h"
 #include "runtime/process_status.h"
 #include "runtime/worker_call.h"
@@ -19,6 +21,9 @@ bool LeadsToMountPoint(std::string_view mount_table, std::string_view name);
 class ProcInspector final : public CallerInspector {
  public:
   explicit ProcInspector(PosixRuntime& runtime);
+
+  // For a mount that can have writers: subscribes to the kernel's events about signals and exits.
+  void StartProcessEvents();
 
   Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) override;
   Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) override;
@@ -38,7 +43,11 @@ class ProcInspector final : public CallerInspector {
   bool HasExited(pid_t thread_id) override { return HasThreadExited(thread_id); }
   pid_t FindProcess(pid_t thread_id) override;
   std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) override;
+  uint64_t FindLastTerminationSignal(pid_t process_id) override {
+    return termination_signals_.FindLastSignal(process_id);
+  }
   bool IsUnmountCommand(pid_t thread_id) override;
+  bool IsSambaServer(pid_t process_id) override;
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) override;
   bool MayBeSambaCleanup(pid_t process_id) override;
   Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) override;
@@ -47,6 +56,11 @@ class ProcInspector final : public CallerInspector {
   Task<bool> IsEntryBusy(EntryName entry) override;
 
  private:
+  class PidfdMonitor;
+
+  // For an exiting thread. False only if no signal that could make a program fail has reached its process.
+  bool MayHaveHandledSignal(pid_t thread_id);
+  void RecordFailedExit(pid_t process_id, int wait_status);
   static Task<Result<std::vector<Result<bool>>>> ScanForEntries(PosixRuntime& runtime, std::vector<EntryName> entries,
                                                                 Duration timeout);
   // Empty unless a short poll finds the thread asleep.
@@ -55,7 +69,10 @@ class ProcInspector final : public CallerInspector {
   PosixRuntime& runtime_;
   Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
-  LruCache<pid_t, std::weak_ptr<ProcessMonitor>> process_monitors_;
+  LruCache<pid_t, std::weak_ptr<PidfdMonitor>> process_monitors_;
+  SignalTracer termination_signals_;
+  SignalTracer other_signals_;  // Separate, because a JVM handles so many that their ring overflows.
+  ExitListener exit_listener_{[this](pid_t process_id, int wait_status) { RecordFailedExit(process_id, wait_status); }};
 };
 
 }  // namespace rowan

@@ -14,11 +14,6 @@
 namespace rowan {
 namespace {
 
-bool IsSambaServer(pid_t process_id) {
-  const std::string name = ReadProcessFile(process_id, "comm");
-  return name == "smbd\n" || name.starts_with("smbd[");  // Newer versions append the client's address.
-}
-
 // Returns 0 unless `link`, an entry of /proc/PID/fd, refers to a socket.
 uint64_t ReadSocketInode(const std::string& link) {
   constexpr std::string_view kPrefix = "socket:[";
@@ -52,6 +47,11 @@ bool AreCleanupCredentials(const std::optional<CallerCredentials>& credentials) 
 }
 
 }  // namespace
+
+bool ProcInspector::IsSambaServer(pid_t process_id) {
+  const std::string name = ReadProcessFile(process_id, "comm");
+  return name == "smbd\n" || name.starts_with("smbd[");  // Newer versions append the client's address.
+}
 
 std::optional<std::set<uint64_t>> ProcInspector::ListSambaSockets(pid_t process_id) {
   return IsSambaServer(process_id) ? std::optional(ListTcpSockets(process_id)) : std::nullopt;

@@ -13,12 +13,17 @@ namespace {
 constexpr size_t kSlotBytes = kMaxIoBytes + 64 * kKiB;
 static_assert(sizeof(RequestSlot) <= kSlotBytes);
 constexpr size_t kSmallSlotBytes = 192 * kKiB;
-constexpr size_t kMaxSmallRequestBytes = kSmallSlotBytes - 4 * kKiB;
-// The free slots of each size keep their pages up to this total, because faulting them in again costs more than the
-// copy of a write.
+// The small free slots, and all others, keep their pages up to this total, because faulting them in again costs more
+// than the copy of a write.
 constexpr size_t kMaxFreeResidentBytes = 32 * kMiB;
 constexpr size_t kMaxReadOnlyRequestBytes = 16 * kKiB;
 constexpr size_t kMinDiscardedBytes = 16 * kKiB;
+
+size_t SelectMappedBytes(size_t request_bytes) {
+  size_t mapped_bytes = kSmallSlotBytes;
+  while (mapped_bytes < request_bytes + 4 * kKiB) mapped_bytes *= 2;
+  return std::min(mapped_bytes, kSlotBytes);
+}
 
 // Returns the size that covers the request and the resident pages of the slot `index`.
 size_t ReadUsedBytes(int file, size_t index) {
@@ -52,7 +57,7 @@ RequestSlots::RequestSlots(int file, bool receives_writes)
 }
 
 RequestSlots::~RequestSlots() {
-  for (RequestSlot* slot : slots_) munmap(slot, GetMappedBytes(*slot));
+  for (const auto& [slot, mapped_bytes] : slots_) munmap(slot, mapped_bytes);
 }
 
 RequestSlot& RequestSlots::AllocateReceiveSlot() {
@@ -78,43 +83,45 @@ RequestSlot& RequestSlots::MoveRequest(RequestSlot& receive_slot) {
 
 RequestSlot& RequestSlots::Allocate(size_t request_bytes) {
   const std::lock_guard lock(mutex_);
-  FreeList& list = request_bytes <= kMaxSmallRequestBytes ? free_small_slots_ : free_large_slots_;
-  if (list.slots.empty()) {
+  const size_t mapped_bytes = SelectMappedBytes(request_bytes);
+  std::vector<RequestSlot*>& free_slots = free_slots_[mapped_bytes];
+  if (free_slots.empty()) {
     ROWAN_CHECK(ftruncate(file_, static_cast<off_t>((slots_.size() + 1) * kSlotBytes)) == 0);
     return MapNextSlot(request_bytes);
   }
-  RequestSlot& slot = *list.slots.back();
-  list.slots.pop_back();
-  list.resident_bytes -= slot.resident_bytes;
+  RequestSlot& slot = *free_slots.back();
+  free_slots.pop_back();
+  GetFreeResidentBytes(mapped_bytes) -= slot.resident_bytes;
   return slot;
 }
 
 RequestSlot& RequestSlots::MapNextSlot(size_t request_bytes) {
-  const bool is_large = request_bytes > kMaxSmallRequestBytes;
-  void* const address = mmap(nullptr, is_large ? kSlotBytes : kSmallSlotBytes, PROT_READ | PROT_WRITE, MAP_SHARED,
-                             file_, static_cast<off_t>(slots_.size() * kSlotBytes));
+  const size_t mapped_bytes = SelectMappedBytes(request_bytes);
+  void* const address = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_,
+                             static_cast<off_t>(slots_.size() * kSlotBytes));
   ROWAN_CHECK(address != MAP_FAILED);
-  slots_.push_back(static_cast<RequestSlot*>(address));
-  if (is_large) large_slots_.insert(slots_.back());
-  return *slots_.back();
+  auto* const slot = static_cast<RequestSlot*>(address);
+  slots_[slot] = mapped_bytes;
+  return *slot;
 }
 
-size_t RequestSlots::GetMappedBytes(const RequestSlot& slot) const {
-  return large_slots_.contains(&slot) ? kSlotBytes : kSmallSlotBytes;
+size_t& RequestSlots::GetFreeResidentBytes(size_t mapped_bytes) {
+  return mapped_bytes == kSmallSlotBytes ? free_small_resident_bytes_ : free_large_resident_bytes_;
 }
 
 void RequestSlots::Free(RequestSlot& slot) {
   slot.Clear();
   slot.resident_bytes = std::max(slot.resident_bytes, slot.header.len);
   std::unique_lock lock(mutex_);
-  FreeList& list = large_slots_.contains(&slot) ? free_large_slots_ : free_small_slots_;
-  if (slot.resident_bytes >= kMinDiscardedBytes && list.resident_bytes >= kMaxFreeResidentBytes) {
+  const size_t mapped_bytes = slots_.at(&slot);
+  size_t& free_resident_bytes = GetFreeResidentBytes(mapped_bytes);
+  if (slot.resident_bytes >= kMinDiscardedBytes && free_resident_bytes >= kMaxFreeResidentBytes) {
     lock.unlock();
     SharedMemory::DiscardPages({slot.arguments, std::exchange(slot.resident_bytes, 0)});
     lock.lock();
   }
-  list.resident_bytes += slot.resident_bytes;
-  list.slots.push_back(&slot);
+  free_resident_bytes += slot.resident_bytes;
+  free_slots_[mapped_bytes].push_back(&slot);
 }
 
 }  // namespace rowan

@@ -2,13 +2,14 @@
 //
 // Slots are in shared memory, and there is no moment at which a request is in neither the kernel's queue nor a slot. So
 // the successor of a killed process finds every request that awaits a reply, although the kernel never resends one.
-// All slots have the same size in the file, but only the start of a small request's slot is mapped, which saves
-// address space.
+// All slots have the same size in the file, but a slot's mapping is only as long as the size class of its first
+// request, which saves address space.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <linux/fuse.h>
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -63,24 +64,19 @@ class RequestSlots {
   void Free(RequestSlot& slot);
 
  private:
-  struct FreeList {
-    // The most recently used is last.
-    std::vector<RequestSlot*> slots;
-    size_t resident_bytes = 0;
-  };
-
   RequestSlot& Allocate(size_t request_bytes);
   RequestSlot& MapNextSlot(size_t request_bytes);
-  size_t GetMappedBytes(const RequestSlot& slot) const;
+  size_t& GetFreeResidentBytes(size_t mapped_bytes);
 
   const int file_;
   const size_t max_request_bytes_;
-  SpinMutex mutex_;  // Guards the members below.
-  std::vector<RequestSlot*> slots_;
-  absl::flat_hash_set<const RequestSlot*> large_slots_;
+  SpinMutex mutex_;                                  // Guards the members below.
+  absl::flat_hash_map<RequestSlot*, size_t> slots_;  // To the size of its mapping.
   std::vector<RequestSlot*> inherited_slots_;
-  FreeList free_small_slots_;
-  FreeList free_large_slots_;
+  // By the size of their mappings. The most recently used is last.
+  std::map<size_t, std::vector<RequestSlot*>> free_slots_;
+  size_t free_small_resident_bytes_ = 0;
+  size_t free_large_resident_bytes_ = 0;
 };
 
 }  // namespace rowan

@@ -11,12 +11,15 @@ constexpr size_t kMaxCallCount = 16384;
 constexpr Duration kCreationHoldTimeout = 30ms;
 // A drain admits the removal of an open file only after it has deferred that same mutation for 0.3 s.
 constexpr Duration kNameChangeHoldTimeout = 600ms;
-// A successor does not know which calls are being repeated, and a second ESTALE would reach the program.
-constexpr Duration kResumptionDelay = 60s;
 constexpr Duration kPathWalkTimeout = 5s;
 // smbd polls each second, for a minute.
 constexpr Duration kMaxPollInterval = 5s;
 constexpr Duration kMaxPollDuration = 45s;
+
+struct RetainedCall {
+  pid_t thread_id = 0;
+  VolumeId volume;
+};
 
 // A drain defers this creation like any other, but it can never succeed.
 Task<Status> SendProbe(VolumeClient& client) {
@@ -32,20 +35,33 @@ Task<bool> IsDeferring(VolumeClient& client, Duration hold_timeout) {
 
 DeferredCalls::DeferredCalls(FuseConnection& connection)
     : connection_(connection),
-      start_time_(connection.runtime().Now() + (connection.is_resuming() ? kResumptionDelay : Duration::zero())),
       repeated_calls_(kMaxCallCount),
-      polled_opens_(kMaxCallCount) {}
+      call_records_(kMaxCallCount),
+      polled_opens_(kMaxCallCount) {
+  for (RetainedRecord& record : connection.retained_memory().TakeInheritedRecords(RecordKind::kRepeatedCall)) {
+    const auto call = record.Load<RetainedCall>();
+    repeated_calls_.Insert(call.thread_id, {call.volume});
+    call_records_.Insert(call.thread_id, std::move(record));
+  }
+}
 
 Task<Status> DeferredCalls::RunUnlessHeld(pid_t thread_id, VolumeClient& client, Duration hold_timeout,
                                           Task<Status> handler) {
   const bool is_repeated = repeated_calls_.Find(thread_id) != nullptr;
   if (is_repeated) repeated_calls_.Erase(thread_id);
-  if (is_repeated || thread_id == 0 || connection_.runtime().Now() < start_time_) return handler;
-  return client.RunWithHoldTimeout(hold_timeout, std::move(handler));
+  if (!is_repeated && thread_id != 0 && !client.mutation_journal().HasInheritedMutation()) {
+    co_return co_await client.RunWithHoldTimeout(hold_timeout, std::move(handler));
+  }
+  const Status status = co_await handler;
+  // The reply has been sent, so the thread may already be repeating its next call.
+  if (repeated_calls_.Find(thread_id) == nullptr) call_records_.Erase(thread_id);
+  co_return status;
 }
 
 Status DeferredCalls::RequestRepetition(pid_t thread_id, const VolumeClient& client) {
   repeated_calls_.Insert(thread_id, {client.volume().id});
+  call_records_.Insert(thread_id, {&connection_.retained_memory(), RecordKind::kRepeatedCall})
+      .Store(RetainedCall{thread_id, client.volume().id});
   return MakeError(ErrorCode::kStale);
 }
 
@@ -75,7 +91,7 @@ Task<Status> DeferredCalls::RunSambaOpen(fuse_req_t request, VolumeClient& clien
 }
 
 bool DeferredCalls::IsSambaOpen(pid_t thread_id, int flags) {
-  return (flags & O_NONBLOCK) != 0 && connection_.inspector().ListSambaSockets(thread_id).has_value();
+  return (flags & O_NONBLOCK) != 0 && connection_.inspector().IsSambaServer(thread_id);
 }
 
 bool DeferredCalls::MayPollAgain(pid_t thread_id, const std::string& name) {

@@ -47,8 +47,9 @@ class DeferredCalls {
   bool MayPollAgain(pid_t thread_id, const std::string& name);
 
   FuseConnection& connection_;
-  const TimePoint start_time_;  // Until then, calls wait in their own request.
   LruCache<pid_t, RepeatedCall> repeated_calls_;
+  // Each lasts until its repeated call has ended, because a second ESTALE, from a successor, would reach the program.
+  LruCache<pid_t, RetainedRecord> call_records_;
   LruCache<std::pair<pid_t, std::string>, PolledOpen> polled_opens_;
 };
 

@@ -43,6 +43,7 @@ Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t n
   const Status status = co_await CheckSambaTruncation(node, fuse_req_ctx(request)->pid, values.st_size);
   if (status.code == ErrorCode::kWouldBlock) co_return ReplyError(request, ETXTBSY);  // A sharing violation in SMB.
   ROWAN_CO_RETURN_IF_ERROR(status);
+  FindOpenFile(node)->RecordTruncation(file.fh, values.st_size);
   co_return co_await RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kTruncation, std::move(handler));
 }
 

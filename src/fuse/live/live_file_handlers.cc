@@ -59,6 +59,11 @@ class LiveFileSystem::PendingHandle {
 
   // Replies to CREATE if `has_entry`, and otherwise to OPEN.
   Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
+    // smbd opens each file with O_NONBLOCK, on its first thread.
+    if (const pid_t thread_id = fuse_req_ctx(request)->pid;
+        (flags & O_NONBLOCK) != 0 && owner_.inspector().IsSambaServer(thread_id)) {
+      file_->RecordSambaHandle(handle_, thread_id);
+    }
     const auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
     attributes = co_await owner_.watcher_.PrepareOpen(attributes, usage);
     owner_.watcher_.AddHandle(inode_, handle_, usage, attributes);
@@ -231,6 +236,7 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
 Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
   open_file->ForgetPageWriteError(file.fh);
+  open_file->RecordSync();
   ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
   co_return ReplySuccess(request);
 }
@@ -297,8 +303,8 @@ Task<> LiveFileSystem::RepeatRefusedCloses() {
 Task<Status> LiveFileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file,
                                            struct flock range) {
   const auto open_file = FindOpenFile(node);
-  ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict,
-                            co_await open_file->TestLock(ConvertToFileLock(range, file.lock_owner)));
+  const uint64_t owner = open_file->GetLockOwner(file.fh, file.lock_owner);
+  ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict, co_await open_file->TestLock(ConvertToFileLock(range, owner)));
   range = ConvertToFlock(conflict);
   fuse_reply_lock(request, &range);
   co_return Status{};
@@ -306,7 +312,8 @@ Task<Status> LiveFileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t node, 
 
 Task<Status> LiveFileSystem::SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
                                           int waits) {
-  return AcquireLock(request, node, file.fh, ConvertToFileLock(range, file.lock_owner), waits != 0);
+  const uint64_t owner = FindOpenFile(node)->GetLockOwner(file.fh, file.lock_owner);
+  return AcquireLock(request, node, file.fh, ConvertToFileLock(range, owner), waits != 0);
 }
 
 Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) {

@@ -23,6 +23,10 @@ constexpr Duration kMappingLockTimeout = 30s;
 // A host with an exclusive lock gets this long to map the file first, because it would wait for this one with that
 // lock.
 constexpr Duration kMaxMappingDeferral = 3s;
+// The writes of a copy over SMB are multiples of this size, except for the last one.
+constexpr uint64_t kSmbCopyAlignmentBytes = 64 * kKiB;
+// Plus a process id. The kernel's lock owners are pseudorandom.
+constexpr uint64_t kSambaLockOwnerBase = uint64_t{0x736d6264} << 32;
 
 bool MaySucceedLater(const Status& status) {
   return IsRetryable(status.code) || status.code == ErrorCode::kOutcomeUnknown || status.code == ErrorCode::kFenced;
@@ -61,6 +65,8 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
 void OpenFile::RetainState() {
   const std::optional<UnfinishedCause> failure =
       std::exchange(state_.failure, std::max(state_.failure, GetProvisionalFailure()));
+  // A successor could not learn how a suspect ends.
+  if (!state_.failure && signaled_writers_.has_suspects()) state_.failure = UnfinishedCause::kWriterKilled;
   record_.Store(state_);
   state_.failure = failure;
 }
@@ -82,6 +88,26 @@ void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
   RetainState();
 }
 
+void OpenFile::RecordSambaHandle(uint64_t handle, pid_t process_id) {
+  state_.samba_handles[handle] = process_id;
+  RetainState();
+}
+
+uint64_t OpenFile::GetLockOwner(uint64_t handle, uint64_t kernel_owner) const {
+  const auto found = state_.samba_handles.find(handle);
+  return found != state_.samba_handles.end() ? kSambaLockOwnerBase + found->second : kernel_owner;
+}
+
+void OpenFile::RemoveSambaHandle(uint64_t handle) {
+  const auto removed = state_.samba_handles.extract(handle);
+  if (removed.empty()) return;
+  const auto lock = state_.lock_handles.find({kSambaLockOwnerBase + removed.mapped(), false});
+  if (lock == state_.lock_handles.end()) return;
+  for (const auto& [other_handle, process_id] : state_.samba_handles) {
+    if (process_id == removed.mapped()) lock->second = other_handle;
+  }
+}
+
 bool OpenFile::has_writable_handles() const {
   return std::ranges::any_of(state_.handles, [](const auto& handle) { return handle.second; });
 }
@@ -92,6 +118,13 @@ bool OpenFile::IsWritable(uint64_t handle) const {
 }
 
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
+  if (IsWritable(handle) && signaled_writers_.has_suspects()) {
+    const bool has_killed_writer = co_await signaled_writers_.WaitForSuspects();
+    // A change that the signal has made fail is the more exact cause.
+    if (has_killed_writer && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
+    RetainState();
+  }
+  RemoveSambaHandle(handle);
   const bool was_writable = std::exchange(state_.handles[handle], false);
   state_.failed_handles.erase(handle);
   if (was_writable && unclosed_writers_.RecordRelease(handle)) RecordFailure(UnfinishedCause::kWriterKilled);
@@ -132,14 +165,17 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, ChangeKind kind, Task<Status> 
     MarkUnfinished(/*thread_id=*/0);
     RecordFailure(UnfinishedCause::kWriteFailed);
   };
+  // Only `write` advances `max_write_end_offset`.
+  if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation) state_.announced_size = 0;
   co_await BeginChange(thread_id);
   is_opening_ = false;
+  const bool has_data = kind == ChangeKind::kWrite || kind == ChangeKind::kCopy;
+  signaled_writers_.RecordChange(thread_id, has_data);
   const Status status = co_await change;
-  if (status.ok() && (kind == ChangeKind::kWrite || kind == ChangeKind::kCopy)) {
-    const bool had_provisional_failure = GetProvisionalFailure().has_value();
-    awaits_first_data_ = false;
+  if (status.ok() && has_data && (state_.awaits_first_data || provisional_failure_)) {
+    state_.awaits_first_data = false;
     provisional_failure_.reset();
-    if (had_provisional_failure) RetainState();
+    RetainState();
   }
   // A program may reserve more space than it needs, and continue without it.
   const bool is_provisional = kind == ChangeKind::kAllocation && status.code == ErrorCode::kQuotaExceeded;
@@ -154,15 +190,16 @@ void OpenFile::MarkUnfinished(pid_t thread_id) {
   if (thread_id != 0) {
     state_.writers.AddWriter(inspector_, thread_id);
     unclosed_writers_.AddWriter(thread_id);
+    signaled_writers_.RecordChange(thread_id, /*has_data=*/false);
   }
   RetainState();
 }
 
 void OpenFile::RecordCreation(pid_t thread_id) {
+  state_.awaits_first_data = true;
+  state_.empty_file_holders = {};
   MarkUnfinished(thread_id);
   ExpectDescriptor();
-  awaits_first_data_ = true;
-  empty_file_holders_ = {};
 }
 
 void OpenFile::RecordProvisionalFailure(UnfinishedCause cause) {
@@ -171,15 +208,29 @@ void OpenFile::RecordProvisionalFailure(UnfinishedCause cause) {
 }
 
 std::optional<UnfinishedCause> OpenFile::GetProvisionalFailure() const {
-  if (!awaits_first_data_ || !empty_file_holders_.HasKilledWriter()) return provisional_failure_;
+  if (!state_.awaits_first_data || !state_.empty_file_holders.HasKilledWriter()) return provisional_failure_;
   return std::max<std::optional<UnfinishedCause>>(provisional_failure_, UnfinishedCause::kWriterKilled);
 }
 
+void OpenFile::RecordTruncation(uint64_t handle, uint64_t size) {
+  state_.announced_size = state_.awaits_first_data && state_.samba_handles.contains(handle) ? size : 0;
+  state_.max_write_end_offset = 0;
+}
+
+// The CLOSE for a crashed application is a regular one. But a program that copies a file sets its size first.
+bool OpenFile::IsAbandonedSmbCopy() const {
+  const uint64_t end_offset = state_.max_write_end_offset;
+  return end_offset > 0 && end_offset < state_.announced_size && end_offset % kSmbCopyAlignmentBytes == 0;
+}
+
 void OpenFile::BeginClose() {
+  if (IsAbandonedSmbCopy() && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
+  state_.announced_size = 0;
   if (std::exchange(is_opening_, false)) RecordFailure(UnfinishedCause::kWriteFailed);
   const std::optional<UnfinishedCause> cause = GetProvisionalFailure();
   provisional_failure_.reset();
-  awaits_first_data_ = false;
+  state_.awaits_first_data = false;
+  signaled_writers_.ForgetWriters();
   if (cause) RecordFailure(*cause);
   has_pending_close_ = state_.is_unfinished;
 }
@@ -192,8 +243,10 @@ void OpenFile::RecordFailure(UnfinishedCause cause) {
 void OpenFile::ClearFailure() {
   state_.failure.reset();
   provisional_failure_.reset();
-  awaits_first_data_ = has_writable_handles();
-  empty_file_holders_ = {};
+  state_.awaits_first_data = has_writable_handles();
+  state_.empty_file_holders = {};
+  state_.announced_size = 0;
+  signaled_writers_.ForgetSignals();
   state_.failed_handles.clear();
   RetainState();
 }
@@ -238,10 +291,12 @@ Task<> OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_
   if (!IsWritable(handle)) co_return;
   is_opening_ = false;
   unclosed_writers_.RecordClose(thread_id);
+  signaled_writers_.RecordClose(thread_id);
+  if (signaled_writers_.has_suspects()) RetainState();
   // An empty file with a lock is a lock file, which no holder was to write.
-  if (!awaits_first_data_ || !state_.lock_handles.empty()) co_return;
+  if (!state_.awaits_first_data || !state_.lock_handles.empty()) co_return;
   const bool is_opener = thread_id != 0 && state_.writers.process_ids.contains(inspector_.FindProcess(thread_id));
-  co_await empty_file_holders_.RecordClose(inspector_, thread_id, node, is_opener);
+  co_await state_.empty_file_holders.RecordClose(inspector_, thread_id, node, is_opener);
   RetainState();
 }
 
@@ -285,6 +340,10 @@ Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool
   if (result.ok()) {
     RecordResult(*result);
     write_end_offset_ = result->range.offset + result->range.length;
+    if (state_.announced_size > 0 && write_end_offset_ > state_.max_write_end_offset) {
+      state_.max_write_end_offset = write_end_offset_;
+      RetainState();
+    }
   }
   co_return result.status();
 }

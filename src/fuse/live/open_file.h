@@ -7,6 +7,7 @@
 
 #include "client/volume_client.h"
 #include "fuse/caller/empty_file_holders.h"
+#include "fuse/caller/signaled_writers.h"
 #include "fuse/caller/unclosed_writers.h"
 #include "fuse/caller/writer_processes.h"
 #include "fuse/device/kernel.h"
@@ -25,6 +26,10 @@ class OpenFile {
   InodeId inode() const { return state_.inode; }
   const std::map<uint64_t, bool>& handles() const { return state_.handles; }
   void AddHandle(uint64_t handle, bool is_writable);
+  // smbd counts locks per process, but takes and releases them through any of its handles, as locks of that open file
+  // description. So all of its handles get one lock owner, whose locks last until the last of them is removed.
+  void RecordSambaHandle(uint64_t handle, pid_t process_id);
+  uint64_t GetLockOwner(uint64_t handle, uint64_t kernel_owner) const;
   // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
   // else would end those locks or the file's mark while the session lives.
   Task<> RemoveHandle(uint64_t handle);
@@ -55,6 +60,9 @@ class OpenFile {
   void RecordPageFault(pid_t thread_id, uint64_t handle);
   // For a change by path: its caller may have no descriptor, so that its later death says nothing about the file.
   void ForgetUnclosedWriter(pid_t thread_id) { unclosed_writers_.RecordClose(thread_id); }
+  // Call it before an `ftruncate` through `handle`.
+  void RecordTruncation(uint64_t handle, uint64_t size);
+  void RecordSync() { signaled_writers_.RecordSync(); }
   // If has_pending_close, tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
   // For the result of a change of this file.
@@ -133,6 +141,11 @@ class OpenFile {
     LockList lock_ranges;                             // What each of `lock_handles` may hold, always as kShared.
     std::vector<FileLock> pending_unlocks;            // In order.
     std::optional<ByteRange> last_append;
+    bool awaits_first_data = false;           // Since a creation or a truncation to zero.
+    EmptyFileHolders empty_file_holders;      // Valid while `awaits_first_data`.
+    std::map<uint64_t, pid_t> samba_handles;  // To the smbd that has opened the handle.
+    uint64_t announced_size = 0;              // To which an SMB client has extended the empty file.
+    uint64_t max_write_end_offset = 0;        // Since then.
   };
 
   // Call it after each change of `state_`.
@@ -140,8 +153,11 @@ class OpenFile {
   void MarkUnfinished(pid_t thread_id);
   void RecordProvisionalFailure(UnfinishedCause cause);
   std::optional<UnfinishedCause> GetProvisionalFailure() const;
+  bool IsAbandonedSmbCopy() const;
   // Call it when no writable handle is left.
   void BeginClose();
+  // If `handle` is of an smbd that has another handle, moves its locks to that one.
+  void RemoveSambaHandle(uint64_t handle);
   static FileLock MakeUnlock(LockHolder holder) { return {.is_flock = holder.second, .owner = holder.first}; }
   bool HasLockRange(LockHolder holder) const;
   // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
@@ -165,11 +181,10 @@ class OpenFile {
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
   UnclosedWriters unclosed_writers_{inspector_};
-  EmptyFileHolders empty_file_holders_;  // Valid while `awaits_first_data_`.
+  SignaledWriters signaled_writers_{runtime_, inspector_};
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
   std::optional<UnfinishedCause> provisional_failure_;
-  bool is_opening_ = false;         // See ExpectDescriptor.
-  bool awaits_first_data_ = false;  // Since a creation or a truncation to zero.
+  bool is_opening_ = false;  // See ExpectDescriptor.
   bool has_pending_close_ = false;
   TimePoint mark_time_;  // When `state_.is_unfinished` was set.
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.

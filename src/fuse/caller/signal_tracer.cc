@@ -1,0 +1,120 @@
+#include "fuse/caller/signal_tracer.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <ctime>
+
+#include "runtime/process_status.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxProcessCount = 65536;
+// More than a sample and the record of a loss that may precede it.
+constexpr size_t kMinFreeRingBytes = 64;
+constexpr const char* kEventIdPath = "events/signal/signal_deliver/id";
+
+// The control page, and one page of samples.
+size_t GetRingBytes() { return 2 * static_cast<size_t>(getpagesize()); }
+
+uint64_t ReadUptimeTicks() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+  return time.tv_sec * ticks_per_second + time.tv_nsec * ticks_per_second / 1'000'000'000;
+}
+
+// Where tracefs is not mounted, it uses a detached mount, which no other process sees.
+FileDescriptor OpenEventIdFile() {
+  for (const char* directory : {"/sys/kernel/tracing", "/sys/kernel/debug/tracing"}) {
+    FileDescriptor file(open(fmt::format("{}/{}", directory, kEventIdPath).c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.is_valid()) return file;
+  }
+  const FileDescriptor context(fsopen("tracefs", FSOPEN_CLOEXEC));
+  if (!context.is_valid() || fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return {};
+  const FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
+  return FileDescriptor(openat(root.get(), kEventIdPath, O_RDONLY | O_CLOEXEC));
+}
+
+Result<uint64_t> ReadEventId() {
+  const FileDescriptor file = OpenEventIdFile();
+  std::array<char, 32> text{};
+  if (!file.is_valid() || read(file.get(), text.data(), text.size() - 1) <= 0) {
+    return MakeSystemError(errno, fmt::format("cannot read {} of tracefs", kEventIdPath));
+  }
+  return std::strtoull(text.data(), nullptr, 10);
+}
+
+}  // namespace
+
+SignalTracer::SignalTracer() : last_signals_(kMaxProcessCount) {}
+
+SignalTracer::~SignalTracer() {
+  for (perf_event_mmap_page* ring : rings_) munmap(ring, GetRingBytes());
+}
+
+Status SignalTracer::Start(const std::string& signal_filter) {
+  perf_event_attr attributes{.type = PERF_TYPE_TRACEPOINT, .size = sizeof(attributes)};
+  ROWAN_ASSIGN_OR_RETURN(attributes.config, ReadEventId());
+  attributes.sample_period = 1;
+  attributes.sample_type = PERF_SAMPLE_TID;
+  attributes.disabled = 1;
+  const std::string filter = fmt::format("sa_handler > 1 && ({})", signal_filter);  // Neither SIG_DFL nor SIG_IGN.
+  const int64_t cpu_count = sysconf(_SC_NPROCESSORS_CONF);
+  for (int cpu = 0; cpu < cpu_count; ++cpu) {
+    const FileDescriptor event(
+        static_cast<int>(syscall(SYS_perf_event_open, &attributes, -1, cpu, -1, PERF_FLAG_FD_CLOEXEC)));
+    if (!event.is_valid() && errno == ENODEV) continue;  // The CPU is offline.
+    if (!event.is_valid() || ioctl(event.get(), PERF_EVENT_IOC_SET_FILTER, filter.c_str()) != 0 ||
+        ioctl(event.get(), PERF_EVENT_IOC_ENABLE, 0) != 0) {
+      return MakeSystemError(errno, fmt::format("cannot open a perf event on CPU {}", cpu));
+    }
+    void* const address = mmap(nullptr, GetRingBytes(), PROT_READ | PROT_WRITE, MAP_SHARED, event.get(), 0);
+    if (address == MAP_FAILED) return MakeSystemError(errno, fmt::format("cannot map the perf event of CPU {}", cpu));
+    rings_.push_back(static_cast<perf_event_mmap_page*>(address));
+  }
+  complete_since_ticks_ = ReadUptimeTicks();
+  return {};
+}
+
+uint64_t SignalTracer::FindLastSignal(pid_t process_id) {
+  for (perf_event_mmap_page* ring : rings_) ReadSamples(*ring);
+  const uint64_t* const sequence_number = last_signals_.Find(process_id);
+  return sequence_number != nullptr ? *sequence_number : 0;
+}
+
+bool SignalTracer::MayHaveHandledSignal(pid_t process_id, uint64_t start_ticks) {
+  return FindLastSignal(process_id) != 0 || start_ticks < complete_since_ticks_ ||
+         sysconf(_SC_NPROCESSORS_ONLN) != std::ssize(rings_);
+}
+
+// Records are multiples of 8 bytes, so no field crosses the end of the ring.
+void SignalTracer::ReadSamples(perf_event_mmap_page& ring) {
+  const uint64_t head = std::atomic_ref(ring.data_head).load(std::memory_order_acquire);
+  if (head == ring.data_tail) return;
+  const char* const data = reinterpret_cast<const char*>(&ring) + ring.data_offset;
+  bool is_complete = head - ring.data_tail + kMinFreeRingBytes <= ring.data_size;
+  for (uint64_t offset = ring.data_tail; offset < head;) {
+    const auto& header = *reinterpret_cast<const perf_event_header*>(data + offset % ring.data_size);
+    if (header.type == PERF_RECORD_SAMPLE) {
+      const pid_t process_id = *reinterpret_cast<const pid_t*>(data + (offset + sizeof(header)) % ring.data_size);
+      is_complete &= last_signals_.size() < kMaxProcessCount;
+      if (process_id != 0) last_signals_.Insert(process_id, ++signal_count_);
+    } else {
+      is_complete = false;  // A loss, or throttling.
+    }
+    offset += header.size;
+  }
+  std::atomic_ref(ring.data_tail).store(head, std::memory_order_release);
+  if (!is_complete) complete_since_ticks_ = std::max(complete_since_ticks_, ReadUptimeTicks() + 1);
+}
+
+}  // namespace rowan

@@ -1,0 +1,41 @@
+// Records which processes have run a signal handler (I17). /proc keeps no trace of a handled signal, so this reads the
+// kernel's tracepoint signal:signal_deliver, which needs CAP_PERFMON or CAP_SYS_ADMIN.
+//
+// The kernel writes a sample before the handler starts, so a request of that handler always finds it.
+#pragma once
+
+#include <linux/perf_event.h>
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/lru_cache.h"
+#include "base/status.h"
+
+namespace rowan {
+
+class SignalTracer {
+ public:
+  SignalTracer();
+  SignalTracer(const SignalTracer&) = delete;
+  SignalTracer& operator=(const SignalTracer&) = delete;
+  ~SignalTracer();
+
+  // `signal_filter` selects the signals by their number `sig`, in the syntax of ftrace's event filters.
+  Status Start(const std::string& signal_filter);
+  // The sequence number of the last signal that the process has handled, or 0 if none is known.
+  uint64_t FindLastSignal(pid_t process_id);
+  // `start_ticks` is the process's start time in /proc/PID/stat. True also if a sample may be missing since then.
+  bool MayHaveHandledSignal(pid_t process_id, uint64_t start_ticks);
+
+ private:
+  void ReadSamples(perf_event_mmap_page& ring);
+
+  std::vector<perf_event_mmap_page*> rings_;  // One for each online CPU. A mapping keeps its event open.
+  LruCache<pid_t, uint64_t> last_signals_;
+  uint64_t signal_count_ = 0;
+  uint64_t complete_since_ticks_ = UINT64_MAX;
+};
+
+}  // namespace rowan

@@ -1,0 +1,172 @@
+"""Expected failures: names, quotas and locks after a restart of the mount, or for callers that it cannot inspect."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import ROWAN_BINARY, wait_until
+from mount_support import MIB, acquire_leases, requires_root, run_concurrently
+from test_mount_lock_release import FileUser, can_lock
+
+
+@pytest.fixture
+def cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 1, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster, name, *options):
+    """Like a mount that root did not make, it cannot read the kernel stacks of its callers."""
+    path = cluster.root / f"{name}.mount"
+    path.mkdir()
+    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state"), *options]
+    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path,
+                           *options]) as process:
+        try:
+            wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
+            yield path
+        finally:
+            subprocess.run(["fusermount3", "-uzq", path], check=False)
+            process.kill()
+
+
+def get_error_name(function, *arguments, **options):
+    """Returns None if `function` succeeds."""
+    try:
+        function(*arguments, **options)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return None
+
+
+@pytest.mark.xfail(reason="mount-3: a successor does not know the node of an inherited RMDIR", raises=AssertionError,
+                   strict=False)
+def test_reverted_directory_has_its_files_after_a_restart_during_its_removal(cluster):
+    mount = cluster.mount("shots")
+    shot = mount.path / "shot"
+    shot.mkdir()
+    (shot / "scene").touch()
+    cluster.run("snapshot", "create", "shots", "before")
+    descriptor = os.open(shot, os.O_PATH)
+    try:
+        (shot / "scene").unlink()
+        # Another host's paused mount has a lease on the directory, for which the removal waits.
+        other_mount = cluster.mount("shots")
+        acquire_leases(lambda: os.listdir(other_mount.path))
+        os.kill(other_process_id := other_mount.get_pid(), signal.SIGSTOP)
+        with ThreadPoolExecutor() as executor:
+            try:
+                removal = executor.submit(shot.rmdir)
+                time.sleep(0.1)
+                mount.kill_server()
+            finally:
+                os.kill(other_process_id, signal.SIGCONT)
+            removal.result(60)
+        cluster.run("volume", "revert", "shots", "before", "--yes")
+        assert os.listdir(shot) == ["scene"]
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.xfail(reason="mount-8: a successor lacks the attributes of a removed FIFO", raises=AssertionError)
+def test_open_fifo_outlives_its_inode_and_a_restart(cluster):
+    mount = cluster.mount("shots")
+    os.mkfifo(mount.path / "pipe")
+    with open(mount.path / "pipe", "r+b", buffering=0) as pipe:
+        inode_count = os.statvfs(mount.path).f_files
+        (mount.path / "pipe").unlink()
+        wait_until(lambda: os.statvfs(mount.path).f_files < inode_count, "the volume has reclaimed the inode")
+        mount.kill_server()
+        assert get_error_name(os.fstat, pipe.fileno()) is None
+
+
+@pytest.mark.xfail(reason="mount-21: beyond a range's first GiB, all data counts as inside it", raises=AssertionError)
+def test_allocation_of_a_large_hole_fails_beyond_the_quota(cluster):
+    cluster.run("volume", "resize", "shots", "--quota", "1034M")
+    with open(cluster.mount("shots").path / "cache", "wb", buffering=0) as file:
+        os.pwrite(file.fileno(), os.urandom(8 * MIB), 2048 * MIB)
+        assert get_error_name(os.posix_fallocate, file.fileno(), 0, 1030 * MIB) == "EDQUOT"
+
+
+@pytest.mark.xfail(reason="mount-23: a lock on a reclaimed inode counts as lost", raises=AssertionError)
+def test_lock_on_unlinked_file_survives_the_expiry_of_its_session(cluster):
+    first, second = cluster.mount("shots"), cluster.mount("shots")
+    sentinel, user = FileUser(first.path / "sentinel"), FileUser(first.path / "data")
+    for holder in (sentinel, user):
+        holder.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)")
+    inode_count = os.statvfs(second.path).f_files
+    (first.path / "data").unlink()
+    os.kill(process_id := first.get_pid(), signal.SIGSTOP)
+    try:
+        wait_until(lambda: can_lock(second.path / "sentinel", fcntl.flock), "the session has expired")
+        wait_until(lambda: os.statvfs(second.path).f_files < inode_count, "the volume has reclaimed the inode")
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    sentinel.run_statement("fcntl.flock(descriptor, fcntl.LOCK_UN)")
+    assert get_error_name(os.mkdir, first.path / "directory") is None
+
+
+@requires_root
+@pytest.mark.xfail(reason="mount-24: the alias of a directory needs the caller's kernel stack", raises=AssertionError)
+def test_uninspectable_caller_finds_directory_below_its_former_child(cluster):
+    other = cluster.mount("shots").path
+    (other / "outer/inner").mkdir(parents=True)
+    with mount_in_pid_namespace(cluster, "first") as root:
+        descriptor = os.open(root / "outer/inner", os.O_RDONLY)
+        (other / "outer/inner").rename(other / "inner")
+        (other / "outer").rename(other / "inner/outer")
+        error_name = get_error_name(os.stat, "outer", dir_fd=descriptor)
+        os.close(descriptor)
+    assert error_name is None
+
+
+@requires_root
+@pytest.mark.xfail(reason="history-6: the alias of a directory needs the caller's kernel stack", raises=AssertionError,
+                   strict=False)
+def test_uninspectable_caller_finds_moved_directory_beside_other_renames(cluster):
+    other = cluster.mount("shots").path
+    for path in ("left/file", "right", "review/shot/frames", "approved"):
+        (other / path).mkdir(parents=True)
+    is_finished = threading.Event()
+    error_names = set()
+    with mount_in_pid_namespace(cluster, "first") as root, ThreadPoolExecutor() as executor:
+        def rename_unrelated_directory():
+            while not is_finished.is_set():
+                (root / "left/file").rename(root / "right/file")
+                (root / "right/file").rename(root / "left/file")
+
+        executor.submit(rename_unrelated_directory)
+        try:
+            for source, target in [("review", "approved"), ("approved", "review")] * 10:
+                (other / source / "shot").rename(other / target / "shot")
+                error_names.add(get_error_name(os.stat, root / target / "shot/frames"))
+        finally:
+            is_finished.set()
+    assert error_names == {None}
+
+
+@requires_root
+@pytest.mark.xfail(reason="KB15: a hidden caller's rename onto a cached target is refused only once",
+                   raises=AssertionError, strict=False)
+def test_only_one_hidden_caller_renames_a_name_to_a_cached_target(cluster):
+    def try_rename(root):
+        time.sleep(random.uniform(0, 0.003))
+        return get_error_name(os.rename, root / "job", root / "job.taken") is None
+
+    with (mount_in_pid_namespace(cluster, "first", "--kernel-cache") as first,
+          mount_in_pid_namespace(cluster, "second", "--kernel-cache") as second):
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            os.mknod(first / "job")
+            assert sum(run_concurrently(lambda: try_rename(first), lambda: try_rename(second))) == 1
