@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kMinSweptWatchCount = 1024;
 
+bool IsWatchable(const OperationTarget& target) {
+  return target.kind != OperationTarget::kSource && target.kind != OperationTarget::kEntry;
+}
+
 }  // namespace
 
 LeaseGrant WatchTable::Grant(LeaseHolderId holder, VolumeId volume, const WatchInodeQuery& query) {
@@ -20,6 +24,12 @@ LeaseGrant WatchTable::Grant(LeaseHolderId holder, VolumeId volume, const WatchI
   const LeaseGrant grant = grantor_.Grant(holder, {GetWatchKey(key, query.session)});
   if (grant.holder) watches_.emplace(key, query.session);
   return grant;
+}
+
+void WatchTable::RecordArrival(VolumeId volume) {
+  const TimePoint now = runtime_.Now();
+  std::erase_if(arrival_deadlines_, [now](const auto& entry) { return entry.second <= now; });
+  arrival_deadlines_[volume] = now + kLeaseDuration;
 }
 
 bool WatchTable::IsInUse(const Watch& watch) { return grantor_.IsInUse(GetWatchKey(watch.first, watch.second)); }
@@ -34,7 +44,7 @@ void WatchTable::AppendForeignWatches(const Mutation& mutation, bool is_for_writ
     }
   };
   for (const OperationTarget& target : GetProperties(mutation.operation).targets) {
-    if (target.kind == OperationTarget::kSource || target.kind == OperationTarget::kEntry) continue;
+    if (!IsWatchable(target)) continue;
     append_watches(GetContentKey(mutation.volume, target.inode));
     if (is_for_write_lease || target.kind != OperationTarget::kContent) {
       append_watches(GetPermissionsKey(mutation.volume, target.inode));
@@ -57,10 +67,19 @@ bool WatchTable::PreventsWriteLease(const Mutation& mutation) {
 Task<> WatchTable::RevokeForChanges(std::span<const Mutation> mutations,
                                     std::span<const Result<MutationResult>> results) {
   std::vector<Watch> watches;
+  TimePoint arrival_deadline = runtime_.Now();
   for (size_t index = 0; index < mutations.size(); ++index) {
-    if (results[index].ok()) AppendForeignWatches(mutations[index], /*is_for_write_lease=*/false, watches);
+    if (!results[index].ok()) continue;
+    const Mutation& mutation = mutations[index];
+    AppendForeignWatches(mutation, /*is_for_write_lease=*/false, watches);
+    const auto deadline = arrival_deadlines_.find(mutation.volume);
+    if (deadline != arrival_deadlines_.end() && deadline->second > arrival_deadline &&
+        std::ranges::any_of(GetProperties(mutation.operation).targets, IsWatchable)) {
+      arrival_deadline = deadline->second;
+    }
   }
-  return RevokeWatches(std::move(watches));
+  co_await RevokeWatches(std::move(watches));
+  if (const TimePoint now = runtime_.Now(); now < arrival_deadline) co_await runtime_.Sleep(arrival_deadline - now);
 }
 
 // A watch that an earlier change is still revoking counts too: its holder reads the inode before it acknowledges.

@@ -7,6 +7,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <map>
+
 #include "lease/lease_grantor.h"
 #include "rpc/schema/mutation.h"
 
@@ -17,6 +19,9 @@ class WatchTable {
   WatchTable(Runtime& runtime, LeaseGrantor& grantor) : runtime_(runtime), grantor_(grantor) {}
 
   LeaseGrant Grant(LeaseHolderId holder, VolumeId volume, const WatchInodeQuery& query);
+
+  // For a volume that moves here. RevokeForChanges gives its watchers as long to find this shard as a new leader does.
+  void RecordArrival(VolumeId volume);
 
   // Call it before `mutations` are proposed. It revokes the watches that stand in the way of their write leases, and
   // only the hosts that still have the file open acquire them again.
@@ -44,6 +49,7 @@ class WatchTable {
   // Includes every watch that is held or whose revocation is incomplete, and some that have ended.
   absl::btree_set<Watch> watches_;
   size_t size_after_sweep_ = 0;
+  std::map<VolumeId, TimePoint> arrival_deadlines_;
 };
 
 }  // namespace rowan

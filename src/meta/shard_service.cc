@@ -330,6 +330,9 @@ Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request re
   if (EndsAllReadLeases(request)) {
     co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
   }
+  if constexpr (std::is_same_v<Request, ReceiveVolumeRequest>) {
+    if (request.is_last) leadership_->leases->watches().RecordArrival(request.volume);
+  }
   if constexpr (std::is_same_v<Request, HoldVolumeRequest>) {
     ROWAN_CO_RETURN_IF_ERROR(leadership_->drains.AdmitHold(request.volume));
   }
