@@ -7,18 +7,36 @@
 namespace rowan {
 namespace {
 
+// Returns the bytes of `range`, which had the extents of `map` at a version of at least `floor`. Equal extents at the
+// commit do not show that the read has seen them, because a copy can bring back the extents of overwritten bytes.
+Task<Result<Buffer>> ReadExtents(ViewReader& reader, InodeId inode, ByteRange range, const ExtentMap& map,
+                                 Version floor) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await reader.Read(inode, range));
+  const Buffer bytes = data.Flatten();
+  if (reader.floor() == floor) co_return bytes;
+  ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap later_map, co_await reader.RunQuery(GetExtentsQuery{inode, range, floor}));
+  if (later_map.is_unchanged) co_return bytes;
+  // That also follows a write to any other page of the chunk, which must not cost a commit for each run.
+  if (ComputeExtentsChecksum(later_map.extents) == ComputeExtentsChecksum(map.extents)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const BufferList later_data, co_await reader.Read(inode, range));
+    if (later_data.Flatten().view() == bytes.view()) co_return bytes;
+  }
+  co_return MakeError(ErrorCode::kConflict, "inode {} has changed at offset {}", inode, range.offset);
+}
+
 // A commit for each run of changed bytes would be 512 commits for a page of small 64-bit integers. So this fills the
 // gaps with the volume's current bytes, and writes on the condition that the range is still unchanged.
 Task<Status> WriteMergedBytes(VolumeClient& client, WriteData write, Buffer data, std::string_view mask) {
   const ByteRange range{write.offset, data.size()};
+  const Version floor = client.reader().floor();
   ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map,
                             co_await client.reader().RunQuery(GetExtentsQuery{write.inode, range}));
   Buffer merged = Buffer::AllocateZeroed(data.size());
   const std::span<char> bytes = merged.mutable_span();
   if (!map.extents.empty()) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const BufferList current, co_await client.reader().Read(write.inode, range));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Buffer current_bytes,
+                              co_await ReadExtents(client.reader(), write.inode, range, map, floor));
     // Holes stay zero: one that was filled before the read may be a hole again at the commit.
-    const Buffer current_bytes = current.Flatten();
     for (const Extent& extent : map.extents) {
       const uint64_t index = extent.file_offset - range.offset;
       if (index >= current_bytes.size() || current_bytes.size() > bytes.size()) {
