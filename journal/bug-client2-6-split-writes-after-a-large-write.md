@@ -14,3 +14,4 @@
   in parts. So can all that follow an unjoined call of up to 4 MiB, on a kernel without `/proc/TID/io`.
 - **Cost:** One more read of `/proc` for each full request that may continue an unjoined call.
 - **Tests:** `test_write_is_atomic_after_a_call_that_is_not_joined`, `test_appends_with_an_explicit_offset_are_atomic`.
+  Expected to fail, for the limit: `test_write_is_atomic_without_a_count_of_calls`.

@@ -8,6 +8,12 @@ reply to each mutation of an open inode until the kernel has applied it, and ref
 in between refreshes the size itself. The reply also has the newer attributes if the refresh has already dropped the pages. It cannot
 while that drop waits for a dirty page, which only the truncated size discards; the kernel's size then lags by one refresh.
 
-Cost: a look at the caller in `/proc` after each such mutation, off the request's path.
+A store without a lock was still cropped in that time, and so was one to any append that the mapping had shown between a growth's
+drop and its notification of the size. Now that refresh raises the size itself, and a page read of a writable file waits for a
+growth in progress. Waiting for the next refresh instead failed, because its drop waits for the page of that read. Left, as in
+bug-KB12: a page that is read before the revocation arrives, or during a drop of more than 50 ms, has data beyond the kernel's size.
 
-Tests: those with `overtakes_a_truncation` in `test_mount_overtaken_replies.py`.
+Cost: a look at the caller in `/proc` after each such mutation, off the request's path. Such a page read waits for
+the growth's search of `/proc`.
+
+Tests: those with `overtakes_a_truncation` or `only_the_mapping` in `test_mount_overtaken_replies.py`.

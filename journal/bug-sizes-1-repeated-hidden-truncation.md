@@ -4,11 +4,12 @@
 rounds left the file at the size that it had before another host's truncation.
 
 A mount that cannot see its callers refuses a truncation to the kernel's size, lowers that size, and takes a repetition for an
-`ftruncate`. But the kernel takes no size during the next truncation, so its own request could come again. A repetition now commits
-only once a probe has lowered the size: 0 of 57 rounds failed.
+`ftruncate`. But the kernel takes no size during the next truncation, so its own request could come again. The first fix waited for a probe
+to lower the size, but had to give up after 30 s where no probe reaches the inode, and a write that had noted the size before the
+probe could still repeat it. Now the mount raises the kernel's size by one byte while the refused request holds the inode's lock.
+That needs no probe, and the kernel's own next request cannot have the refused size.
 
-Cost: an `ftruncate` that is repeated without a pause also delays the probe; it took 0.07 and 0.14 s in two runs. If no probe succeeds
-for 30 s without a write request, as on a mount that cannot reach the inode, the truncation is accepted so that such a loop ends. By the
-code, a failed write can then still extend the file. A loop of failing writes for 33 s did not.
+Cost: where no probe reaches the inode, the kernel's size stays too large until the next `stat`.
 
-Test: `test_repeated_failed_write_does_not_undo_a_truncation` in `test_mount_overtaken_replies.py`.
+Tests: `test_repeated_failed_write_does_not_undo_a_truncation`. `test_repeated_write_beyond_the_quota_does_not_undo_a_truncation`
+also passed with the first fix; no test waits for its 30 s.

@@ -1,5 +1,6 @@
 """Wrong results that remain because the kernel sends the mount no request, or omits a fact from it."""
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -13,10 +14,11 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, requires_root, run_concurrently
+from mount_support import MIB, requires_root, run, run_concurrently
 from test_mount_kernel_state import is_waiting_for_mount
 from test_mount_page_cache import append_bytes
-from test_mount_split_calls import IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform
+from test_mount_split_calls import (IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform,
+                                    mount_with_page_limit, write_up_to_size_limit)
 
 
 @pytest.mark.xfail(reason="KB12: a mapping stays stale while its mount is stopped", raises=AssertionError)
@@ -110,3 +112,19 @@ def test_hidden_write_is_atomic_with_small_requests(shots_cluster):
                 lambda: [write_buffers(writer.fileno(), [bytearray([value]) * MIB]) for value in range(10)],
                 lambda: [is_uniform(os.pread(reader.fileno(), MIB, 0)) for _ in range(100)])
     assert all(uniformities)
+
+
+@requires_root
+@pytest.mark.xfail(reason="client2-6: before Linux 6.13, a write is committed in parts if its inspection fails",
+                   raises=AssertionError)
+def test_write_is_atomic_without_a_count_of_calls(shots_cluster):
+    """The count is empty here, as after a timeout. The quota has room only for the first part of the last write."""
+    shots_cluster.run("volume", "create", "logs", "--quota", "7680K")
+    with mount_with_page_limit(shots_cluster, 256, "logs") as mounts, open(mounts[0] / "log", "wb", 0) as log:
+        for path in (f"/proc/{os.getpid()}/io", f"/proc/{os.getpid()}/task/{threading.get_native_id()}/io"):
+            run(*shots_cluster.command_prefix, "mount", "--bind", os.devnull, path)
+        log.write(mmap.mmap(-1, 5 * MIB))
+        write_up_to_size_limit(log, MIB)
+        with contextlib.suppress(OSError):
+            log.write(mmap.mmap(-1, 2 * MIB))
+        assert (mounts[1] / "log").stat().st_size == 6 * MIB

@@ -6,6 +6,8 @@ import errno
 import fcntl
 import os
 import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -15,6 +17,8 @@ from mount_support import requires_root
 from test_mount_kernel_state import LIBC, MS_SYNC, USER_ID, act_as_user, create_unreadable_buffer, map_beyond_end
 from test_mount_page_cache import PAGE
 from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
+
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE, STATX_SIZE_OFFSET = 0x1000, 0x4000, 0x200, 40
 
 
 @pytest.fixture
@@ -36,6 +40,13 @@ def delay_reply(client, change):
             result.result()
         finally:
             os.kill(client.get_pid(), signal.SIGCONT)
+
+
+def read_cached_size(file):
+    """The size that the kernel uses without a request."""
+    status = ctypes.create_string_buffer(256)
+    assert LIBC.statx(file.fileno(), b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, status) == 0
+    return ctypes.c_uint64.from_buffer(status, STATX_SIZE_OFFSET).value
 
 
 def append_during_truncation(clients, local):
@@ -96,3 +107,57 @@ def test_repeated_failed_write_does_not_undo_a_truncation(shots_cluster):
             for _ in range(20):
                 assert write_buffers(file.fileno(), [buffer]) == -errno.EFAULT
         assert (remote_root / name).read_bytes() == b"rotated"
+
+
+@pytest.mark.parametrize("extend_file", [lambda descriptor: os.write(descriptor, b"b" * 1000),
+                                         lambda descriptor: os.copy_file_range(descriptor, descriptor, 1000, 0, 3000)],
+                         ids=["write", "copy"])
+def test_kernel_has_a_truncation_that_overtakes_an_extension(clients, extend_file):
+    with open(clients[0].path / "file", "r+b", 0) as local, open(clients[1].path / "file", "ab", 0) as remote:
+        local.seek(3000)
+        with delay_reply(clients[2], lambda: extend_file(local.fileno())):
+            wait_until(lambda: os.fstat(remote.fileno()).st_size == 4000, "the extension has committed")
+            remote.truncate(100)
+        wait_until(lambda: read_cached_size(local) == 100, "the kernel has the size of the truncation", 10)
+
+
+def store_and_flush(mapping):
+    mapping[500:505] = b"store"
+    assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
+
+
+def test_unlocked_store_to_an_append_that_overtakes_a_truncation_is_saved(clients):
+    with open(clients[0].path / "file", "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping, \
+            open(clients[1].path / "file", "ab", 0) as remote:
+        def truncate_and_store():
+            local.truncate(100)
+            # On a starved machine, the append may come too late.
+            if not has_appended.is_set():
+                has_appended.wait()
+                os.fstat(local.fileno())
+            store_and_flush(mapping)
+
+        has_appended = threading.Event()
+        os.utime(remote.fileno())  # A lease on a quiet file would delay the truncation's commit instead of its reply.
+        mapping[200:205] = b"stale"
+        with delay_reply(clients[2], truncate_and_store), ThreadPoolExecutor(1) as executor:
+            try:
+                wait_until(lambda: os.fstat(remote.fileno()).st_size == 100, "the truncation has committed")
+                executor.submit(remote.write, b"b" * 1000)
+                wait_until(lambda: os.fstat(remote.fileno()).st_size == 1100, "the append has committed")
+                time.sleep(0.3)  # For the revocation to reach the local host.
+            finally:
+                has_appended.set()
+    assert (clients[1].path / "file").read_bytes() == b"a" * 100 + b"b" * 400 + b"store" + b"b" * 595
+
+
+def test_store_to_an_append_that_only_the_mapping_has_shown_is_saved(clients):
+    with open(clients[0].path / "file", "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping, \
+            open(clients[1].path / "file", "ab", 0) as remote, ThreadPoolExecutor(1) as executor:
+        remote.truncate(100)
+        assert mapping[500] == b"\0"
+        append = executor.submit(remote.write, b"b" * 1000)
+        while not append.done() and mapping[500] != b"b":
+            pass
+        store_and_flush(mapping)
+    assert (clients[1].path / "file").read_bytes()[500:505] == b"store"

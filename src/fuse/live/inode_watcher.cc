@@ -186,6 +186,17 @@ void InodeWatcher::WatchMutationReply(Kernel& kernel, const Attributes& result, 
   current_task_context = request_id;
 }
 
+void InodeWatcher::WatchWriteReply(Kernel& kernel, InodeId id, uint64_t end_offset, uint64_t start_update_count) {
+  const auto found = inodes_.find(id);
+  if (found == inodes_.end() || !found->second->GetUsage().is_readable) return;
+  const OpenInode& inode = *found->second;
+  if (inode.update_number <= start_update_count || inode.update_attributes.size >= end_offset) return;
+  // Without a version, the reply counts as overtaken.
+  Attributes result = inode.update_attributes;
+  result.content_version = Version();
+  WatchMutationReply(kernel, result, start_update_count, [] {});
+}
+
 Task<> InodeWatcher::RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,
                                        std::function<void()> invalidate_permissions) {
   const auto position = inode->replies.insert(inode->replies.end(), reply);

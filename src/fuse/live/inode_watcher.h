@@ -53,13 +53,15 @@ class InodeWatcher final : public ExternalCache {
   // Refreshes `inode` if this host's `change` fails or is cancelled. It may still apply, and would revoke no watch.
   Task<Status> RunChange(InodeId inode, Task<Status> change);
 
-  // Call it before this host's mutation, for WatchMutationReply.
+  // Call it before this host's mutation, for WatchMutationReply and WatchWriteReply.
   uint64_t update_count() const { return update_count_; }
   // The current request's reply may undo a refresh that has overtaken it. In that case the inode is refreshed again
   // once the kernel has applied the reply, after `invalidate_permissions` if the refresh had other permissions than
   // `result`.
   void WatchMutationReply(Kernel& kernel, const Attributes& result, uint64_t start_update_count,
                           std::function<void()> invalidate_permissions);
+  // The same for the reply to a write or a copy, which raises the kernel's size to `end_offset`.
+  void WatchWriteReply(Kernel& kernel, InodeId inode, uint64_t end_offset, uint64_t start_update_count);
 
   // Whether the kernel has every change of the content that has returned on another host.
   bool IsContentCurrent(InodeId inode);

@@ -164,10 +164,12 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
     ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));
     const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0 && !write.removes_capabilities;
+    const uint64_t update_count = watcher_.update_count();
     const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part, write, is_deferred);
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
         part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
     if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
+    watcher_.WatchWriteReply(connection(), part.inode, part.range.offset + part.range.length, update_count);
   }
   fuse_reply_write(request, part.range.length);
   co_return Status{};
@@ -275,6 +277,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
+  const uint64_t update_count = watcher_.update_count();
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
   target_file->RecordResult(result);
   co_await watcher_.ReplaceReturnedLeases();
@@ -284,6 +287,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
   // The kernel ends a copy at the size that it last saw, without a request.
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
+  watcher_.WatchWriteReply(connection(), copy.target_inode, target_offset + result.range.length, update_count);
   fuse_reply_write(request, result.range.length);
   co_return Status{};
 }

@@ -155,9 +155,10 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
   }
+  std::shared_ptr<void> pause;
   if (const auto* entry = kernel_permissions_.Find(found->inode);
       entry != nullptr && entry->is_unreachable && IsOpenForWriting(found->inode)) {
-    co_await write_pauses_.PauseWrites(found->inode, caller.thread_id());
+    pause = co_await write_pauses_.PauseWrites(found->inode, caller.thread_id());
     // A notification of the size would make the kernel discard the check's reply too.
     std::ignore = co_await page_cache_.RefreshSize(found->inode);
   }
@@ -227,6 +228,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     co_await page_cache_.PrepareRefreshReply(attributes);
     co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
   }
+  const std::shared_ptr<void> check = write_pauses_.BeginCheck(InodeId(node), thread_id);
   const bool is_by_path = resolver_.HasLookedUpFile(thread_id, InodeId(node));
   const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread_id, InodeId(node));
   Result<Attributes> answer = co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check);

@@ -17,8 +17,6 @@ constexpr Duration kReadRetryTimeout = 100ms;
 constexpr Duration kTruncationTimeout = 5s;
 // During a truncation the kernel writes no page, so dropping a dirty one lasts until the reply.
 constexpr Duration kTruncationDropTimeout = 100ms;
-// After this long, a hidden truncation is taken for an ftruncate although the kernel's size could not be lowered.
-constexpr Duration kMaxTruncationRefusalDuration = 30s;
 // The kernel ignores every GETATTR while this host changes the size.
 constexpr int kMaxProbeCount = 3;
 // The same for ProbeSize, whose GETATTR only a request that was already in progress can overtake.
@@ -28,6 +26,9 @@ constexpr size_t kMaxParallelProbeCount = 16;
 constexpr int kMaxDropRepetitionCount = 3;
 // Further ranges are merged into one.
 constexpr size_t kMaxOutgrownRangeCount = 256;
+// A read waits this long for a growth. Until the growth has dropped its pages, it may itself wait for the read's.
+constexpr Duration kGrowthTimeout = 2s;
+constexpr Duration kGrowthDropTimeout = 50ms;
 // For the submitter of an asynchronous write to be seen asleep outside that call.
 constexpr Duration kSubmitterTimeout = 1s;
 constexpr int kMaxSubmitterInspectionCount = 100;
@@ -131,7 +132,7 @@ struct PageCache::File : KernelInode {
     const uint64_t first_size = std::ranges::min(outgrown_sizes, {}, &ByteRange::offset).offset;
     outgrown_sizes = {{first_size, kMaxFileBytes - first_size}};
   }
-  // Whether the kernel, if it took `size` now, would zero a part of a page that was read after SetKernelSize's drop.
+  // Whether the kernel, if it took `size` now, would zero a part of a page that was read after the last drop.
   bool IsProbeOutdated() const {
     return size.bytes % getpagesize() != 0 && probe_data_end_offset.value_or(0) > size.bytes;
   }
@@ -152,15 +153,15 @@ struct PageCache::File : KernelInode {
   bool was_readable = false;
   // A page can be locked only once the kernel has a handle. Read-ahead needs no read access.
   bool was_opened = false;
-  bool needs_probe = false;        // The file has shrunk since ProbeSize has last succeeded.
-  bool is_probing_size = false;    // ProbeSize has an entry in `probe_sizes`.
-  bool holds_short_reads = false;  // From the last drop before a write's growth until its reply.
+  bool needs_probe = false;             // The file has shrunk since ProbeSize has last succeeded.
+  bool is_probing_size = false;         // ProbeSize has an entry in `probe_sizes`.
+  bool holds_short_reads = false;       // From the last drop before a write's growth until its reply.
+  bool is_waiting_for_splices = false;  // In DropPages, which then waits for no page.
   size_t running_write_count = 0;
   bool has_parallel_writes = false;  // Since `running_write_count` was 0.
-  // The offset or size of the last hidden call that was refused, once the kernel has been given the file's size.
+  // The offset or size of the last hidden call that was refused, once the kernel has been given another size.
   std::optional<uint64_t> refused_write_offset;
   std::optional<uint64_t> refused_truncation_size;
-  std::optional<TimePoint> first_refusal_time;  // Of a truncation, since the last write or the last successful probe.
   uint64_t preallocated_bytes = 0;
   RetainedSizes retained_sizes;
   RetainedRecord record;
@@ -185,7 +186,7 @@ struct PageCache::File : KernelInode {
   std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
   std::vector<ByteRange> outgrown_sizes;        // The kernel's earlier sizes since the last write.
   std::multiset<uint64_t> probe_sizes;          // For which LowerKernelSize or ProbeSize waits.
-  // During SetKernelSize: the end of the data of the page reads since it has asked for the size.
+  // While the kernel's size is being lowered: the end of the data of the page reads since the size was fetched.
   std::optional<uint64_t> probe_data_end_offset;
 };
 
@@ -345,9 +346,7 @@ Task<Result<Attributes>> PageCache::SetKernelSize(std::shared_ptr<File> file, st
     file->probe_data_end_offset = 0;
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await fetch_attributes_(file->inode));
     if (FindFile(file->inode) != file || (!has_inode_lock && size_changes_.contains(file->inode))) co_return attributes;
-    if (!file->IsOutdated(attributes)) file->attributes = attributes;
-    if (attributes.size < file->size.bytes) file->RecordSmallerOffer(attributes.size);
-    co_await DropPagesAndRaiseSize(*file, attributes, HasOutdatedPages(*file, attributes), /*is_binding=*/false);
+    co_await AdoptCurrentSize(*file, attributes);
     if (!file->size.MayBeLarger()) break;
     is_probed = co_await ProbeSize(*file, link);
     if (is_probed || !file->IsProbeOutdated()) break;
@@ -365,6 +364,12 @@ Task<Result<Attributes>> PageCache::SetKernelSize(std::shared_ptr<File> file, st
   file->RetainSizes();
   attributes.size = file->size.bytes;
   co_return attributes;
+}
+
+Task<> PageCache::AdoptCurrentSize(File& file, Attributes attributes) {
+  if (!file.IsOutdated(attributes)) file.attributes = attributes;
+  if (attributes.size < file.size.bytes) file.RecordSmallerOffer(attributes.size);
+  co_await DropPagesAndRaiseSize(file, attributes, HasOutdatedPages(file, attributes), /*is_binding=*/false);
 }
 
 // Afterwards the kernel ignores every earlier reply, whether or not it has taken the probe's.
@@ -420,6 +425,15 @@ Task<> PageCache::PrepareBindingReply(Attributes& attributes) {
   }
   co_await Synchronize(file, attributes, Purpose::kSizeRefresh);
   const Semaphore::Permit permit = co_await LockFile(*file);
+  const absl::Cleanup finish = [&] { file->probe_data_end_offset.reset(); };
+  // A reply that lowers the kernel's size zeroes the rest of its last page, so no read may follow that page's drop.
+  file->probe_data_end_offset = file->data_end_offset;
+  while (FindFile(file->inode) == file && file->size.MayBeLarger() && file->IsProbeOutdated()) {
+    file->probe_data_end_offset = 0;
+    const Result<Attributes> current = co_await fetch_attributes_(file->inode);
+    if (!current.ok()) break;
+    co_await AdoptCurrentSize(*file, *current);
+  }
   if (FindFile(file->inode) != file) co_return co_await PrepareBindingReply(attributes);
   attributes.size = file->size.bytes;
   if (!file->was_readable) co_return;
@@ -524,7 +538,7 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
 }
 
 Task<bool> PageCache::DropPagesAndRaiseSize(File& file, Attributes& attributes, bool drops_pages, bool is_binding) {
-  const bool has_grown =
+  bool has_grown =
       attributes.size > file.size.bytes || (attributes.size == file.size.bytes && file.size.may_be_smaller);
   if (has_grown || drops_pages || (file.size.MayBeLarger() && file.data_end_offset > attributes.size)) {
     const Version floor = GetReadFloor();
@@ -534,6 +548,8 @@ Task<bool> PageCache::DropPagesAndRaiseSize(File& file, Attributes& attributes, 
     if (!is_binding && file.HasOutdatedSize(attributes)) size = std::min(size, file.attributes->size);
     if (std::exchange(attributes.size, size) != size) kernel_.InvalidateAttributes(file.node);
     file.page_version = std::max(file.page_version, attributes.content_version);
+    // That truncation may also be older than `attributes`.
+    has_grown |= !is_binding && attributes.size > file.size.bytes;
   }
   if (has_grown) co_await RaiseSize(file, attributes.size);
   co_return has_grown;
@@ -575,7 +591,7 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
   file.next_size = next_size;
   const absl::Cleanup finish = [&] {
     file.next_size = 0;
-    file.holds_short_reads = false;
+    file.holds_short_reads = file.is_waiting_for_splices = false;
   };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
   if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
@@ -598,8 +614,9 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
     file.holds_short_reads = is_binding;
+    file.is_waiting_for_splices = true;
     co_await file.WaitForSplices(kernel_.inspector());
-    file.holds_short_reads = false;
+    file.holds_short_reads = file.is_waiting_for_splices = false;
     file.retired_short_read_count = short_read_count;
   }
   // A page fault cannot be refused, so it may have left another padded page.
@@ -628,6 +645,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
   const uint64_t end_offset = range.offset + data.size();
   if (!data.empty()) {
+    if (file->HasHandleWithFlags(IsWritable)) co_await WaitForGrowth(*file, part.thread_id, end_offset);
     file->data_end_offset = std::max(file->data_end_offset, end_offset);
     if (auto& probed_end = file->probe_data_end_offset) probed_end = std::max(*probed_end, end_offset);
     // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
@@ -639,6 +657,29 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
   file->RecordShortRead(end_offset);  // A growth during the wait has reset the first record.
   co_return data;
+}
+
+// The kernel crops the write-back of a page to its size, so a mapping must not get data beyond that.
+Task<> PageCache::WaitForGrowth(File& file, pid_t thread_id, uint64_t end_offset) {
+  Runtime& runtime = kernel_.runtime();
+  const TimePoint start_time = runtime.Now();
+  while (file.raised_size == 0 && std::min(file.next_size, end_offset) > file.size.bytes &&
+         runtime.Now() < start_time + (file.is_waiting_for_splices ? kGrowthTimeout : kGrowthDropTimeout)) {
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  if (file.raised_size == 0 || end_offset <= file.min_size) co_return;
+  const std::string link = co_await kernel_.FindInodeLink(file.node, thread_id);
+  if (link.empty()) co_return co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  co_await WaitForRaisedSize(file, link, start_time + kGrowthTimeout);
+}
+
+// A notification raises the size before it waits for any page.
+Task<> PageCache::WaitForRaisedSize(File& file, std::string link, TimePoint deadline) {
+  Runtime& runtime = kernel_.runtime();
+  while (kernel_.ReadInode(file.node, link).value_or(InodeStatus{.size = kMaxFileBytes}).size < file.raised_size &&
+         runtime.Now() < deadline) {
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
 }
 
 // After another host's truncation, the kernel's size exceeds `end_offset`. A short read lowers it only if the
@@ -692,19 +733,13 @@ Task<bool> PageCache::LowerKernelSize(File& file, pid_t thread_id, uint64_t size
   Runtime& runtime = kernel_.runtime();
   const std::string link = co_await kernel_.FindInodeLink(file.node, thread_id);
   if (link.empty()) co_return true;
-  const auto read_size = [&](uint64_t fallback) {
-    return kernel_.ReadInode(file.node, link).value_or(InodeStatus{.size = fallback}).size;
-  };
   const TimePoint deadline = runtime.Now() + kTruncationTimeout;
-  // A notification raises the size before it waits for any page.
-  while (read_size(kMaxFileBytes) < file.raised_size && runtime.Now() < deadline) {
-    co_await runtime.Sleep(ThreadProgress::kPollInterval);
-  }
+  co_await WaitForRaisedSize(file, link, deadline);
   const auto probe_size = file.probe_sizes.insert(size);
   const absl::Cleanup finish = [&] { file.probe_sizes.erase(probe_size); };
   // A probe that has lowered the size then waits for the page of this read, so only one that has failed finishes.
   std::optional<Future<bool>> finished;
-  for (int probe_count = 0; read_size(0) > size;) {
+  for (int probe_count = 0; kernel_.ReadInode(file.node, link).value_or(InodeStatus()).size > size;) {
     if (runtime.Now() >= deadline) co_return false;
     if (!finished || finished->is_set()) {
       if (++probe_count > kMaxProbeCount) co_return false;
@@ -740,7 +775,6 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
     --file->running_write_count;
     file->unknown_size_write_count -= unknown_size_count;
     if (file->GetMaxSize() < kMaxFileBytes) file->has_unknown_sizes = false;
-    file->first_refusal_time.reset();
     // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
     file->outgrown_sizes.clear();
     file->RetainSizes();
@@ -809,30 +843,40 @@ Task<Result<std::optional<Attributes>>> PageCache::CheckTruncation(InodeId inode
   if (origin.is_of_truncation) co_return commits;
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes current, co_await fetch_attributes_(inode));
   if (current.size == size) co_return std::optional(current);
-  // The kernel has been given a smaller size since the refusal, so its own request would have that.
+  // The kernel has had other sizes ever since the refusal, so its own request would have one of those.
   if (std::exchange(file->refused_truncation_size, std::nullopt) == size && size > current.size) co_return commits;
   const Future<bool> raised;
   notification_waits_.Spawn(RefreshAfterTruncation(file, size, raised));
   TaskGroup wait;
   wait.Spawn([](Future<bool> future) -> Task<> { co_await future.Get(); }(raised));
   co_await JoinWithTimeout(kernel_.runtime(), wait, kTruncationDropTimeout);
-  if (raised.is_set()) file->outgrown_sizes.clear();
+  if (raised.is_set()) {
+    file->outgrown_sizes.clear();
+    if (co_await raised.Get()) file->refused_truncation_size = size;
+  }
   co_return MakeError(ErrorCode::kInterrupted);
 }
 
 // Until the refusal of the truncation to `size`, the kernel neither lowers its size nor writes a dirty page.
+// Afterwards, the next write may note its size at once. So only a larger size can tell the kernel's next request from a
+// repetition.
 Task<> PageCache::RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised) {
   std::ignore = co_await RefreshSize(file->inode);
-  raised.Set(true);
-  if (size <= file->size.bytes) co_return;
+  if (size <= file->size.bytes) co_return raised.Set(false);
+  {
+    const Semaphore::Permit permit = co_await LockFile(*file);
+    const uint64_t current_size = file->size.bytes;
+    const uint64_t next_size = std::min(size + 1, kMaxFileBytes);
+    co_await DropPages(*file, {.offset = file->min_size}, next_size);
+    const bool is_unanswered = size_changes_.contains(file->inode);
+    if (is_unanswered) {
+      co_await RaiseSize(*file, next_size);
+      file->RecordSmallerOffer(std::min(current_size, file->size.bytes));
+    }
+    raised.Set(is_unanswered);
+  }
   while (size_changes_.contains(file->inode)) co_await size_change_ended_.Wait();
   std::ignore = co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false);
-  // An immediate repetition keeps the probe from lowering the size, so the kernel's own request may still have `size`.
-  const TimePoint now = kernel_.runtime().Now();
-  if (!file->first_refusal_time) file->first_refusal_time = now;
-  if (file->needs_probe && now < *file->first_refusal_time + kMaxTruncationRefusalDuration) co_return;
-  file->first_refusal_time.reset();
-  file->refused_truncation_size = size;
 }
 
 Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {

@@ -150,12 +150,16 @@ class PageCache {
   // Gives the kernel the file's current size, also if that is smaller, and returns the current attributes. With
   // `has_inode_lock`, the current request keeps this host from changing the size.
   Task<Result<Attributes>> SetKernelSize(std::shared_ptr<File> file, std::string link, bool has_inode_lock);
+  // Sets `raised` once the kernel has at least the file's size: to true if the kernel's size exceeds `size` and the
+  // file's does not.
   Task<> RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised);
   Task<Semaphore::Permit> LockFile(File& file);
   bool HasOutdatedPages(const File& file, const Attributes& attributes) const;
   // No later read has an older version.
   Version GetReadFloor() const { return reader_ != nullptr ? reader_->floor() : Version(); }
-  // These five require LockFile.
+  // These six require LockFile.
+  // For `attributes` that were fetched under that lock. A smaller size is left for a reply to deliver.
+  Task<> AdoptCurrentSize(File& file, Attributes attributes);
   Task<bool> RecordSmallerSize(File& file, uint64_t size);
   // Returns whether it has raised the size. It lowers that of `attributes` if a truncation interferes.
   Task<bool> DropPagesAndRaiseSize(File& file, Attributes& attributes, bool drops_pages, bool is_binding);
@@ -166,6 +170,8 @@ class PageCache {
   // size if a truncation interferes.
   Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true,
                            int repetition_count = 0);
+  Task<> WaitForGrowth(File& file, pid_t thread_id, uint64_t end_offset);
+  Task<> WaitForRaisedSize(File& file, std::string link, TimePoint deadline);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   // Returns false if the kernel's size is known to exceed `size` still.
   Task<bool> LowerKernelSize(File& file, pid_t thread_id, uint64_t size);
