@@ -5,7 +5,9 @@ Found by an independent model-run test of the clients.
 Cause: The mount took any interrupt for a handled signal, and only SIGKILL for a fatal one.
 
 Fix: It reads which signals the caller handles and ignores. Still open: the signals of a caller outside the PID namespace are
-unknown. Failing its changes at any interrupt was rejected, because a SIGCHLD would then lose a write.
+unknown. Failing its changes at any interrupt was rejected, because a SIGCHLD would then lose a write. No exact rule exists:
+`request_wait_answer` sends one INTERRUPT for the first signal of any kind, and nothing for a fatal one once the mount has read the
+request.
 
 Test: `test_stop_does_not_end_waiting_read`, `test_signal_that_dumps_core_ends_waiting_write` and
 `test_sigkill_ends_waiting_write_of_hidden_caller`.

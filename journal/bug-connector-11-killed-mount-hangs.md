@@ -5,6 +5,7 @@ Found by an independent model-run test of the connectors.
 Cause: As in bug-connector-13.
 
 Fix: The same watchdog. Still open: SIGKILL of the watchdog too, as for a whole control group. Only a running process can
-abort a connection, so that needs `umount -f`.
+abort a connection, so that needs `umount -f`. The kernel's own request timeout (Linux 6.15) was rejected: it aborts the
+connection for any long request, also for a lock wait or an outage with `--io-timeout 0`.
 
 Test: `test_mount_ends_while_notification_writes_dirty_pages`.

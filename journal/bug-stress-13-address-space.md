@@ -14,7 +14,8 @@ kernel checks that limit whenever a memfd grows, and a denser layout would end t
 64 MiB.
 
 In 2 of over 120 runs of the original case with this fix, it had no result at its timeout, of 100 s and of 30 s. The load
-average was above 100. In the second, the mount had logged nothing and used 441 MB of address space. No run with diagnostics repeated it.
+average was above 100. In the second, the mount had logged nothing and used 441 MB of address space. No run with diagnostics repeated it,
+nor did 50 runs with the size classes, at load averages above 150.
 
 **Tests.** `test_small_requests_need_little_address_space`, `test_crash_handler_ends_without_address_space`,
 `test_mount_survives_many_writes_under_an_address_space_limit`.

@@ -211,6 +211,17 @@ def test_killed_child_marks_an_empty_file_after_a_restart_of_the_mount(assets_cl
     check_causes(assets_cluster, {"/empty": "writer-killed"})
 
 
+def test_killed_child_marks_an_empty_file_whose_inode_number_its_log_has_in_another_volume(assets_cluster):
+    assets_cluster.run("volume", "create", "logs")
+    assets, logs = (assets_cluster.mount(name).path for name in ("assets", "logs"))
+    with open(logs / "job.log", "wb") as log, open(assets / "frame", "wb") as output:
+        assert os.fstat(log.fileno()).st_ino == os.fstat(output.fileno()).st_ino
+        child = subprocess.Popen(["sleep", "600"], stdout=output, stderr=log)
+        child.kill()
+        child.wait()
+    check_causes(assets_cluster, {"/frame": "writer-killed"})
+
+
 POOL_SCRIPT = """import multiprocessing
 with multiprocessing.get_context("spawn").Pool(2) as pool: pool.map(abs, [1])"""
 # The helper has been executed before the signal is sent.
@@ -312,6 +323,14 @@ def test_killed_writer_outside_the_pid_namespace_marks_its_file(assets_cluster, 
     for name, statement in (("killed", ending), ("exited", ""), ("closed", "os.close(descriptor)")):
         run_writer(namespaced_root / name, "os.write(descriptor, b'x'); " + statement, *command_prefix)
     check_causes(assets_cluster, {"/killed": "writer-killed"})
+
+
+@requires_root
+def test_killed_writer_outside_the_pid_namespace_that_has_closed_a_duplicate_marks_its_file(assets_cluster,
+                                                                                            namespaced_root):
+    run_writer(namespaced_root / "half", "os.write(descriptor, b'x'); os.close(os.dup(descriptor)); " + KILL_STATEMENT,
+               "nice", "-n", "-20")
+    check_causes(assets_cluster, {"/half": "writer-killed"})
 
 
 @requires_root

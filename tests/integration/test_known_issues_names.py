@@ -1,20 +1,19 @@
 """Expected failures: names, quotas and locks after a restart of the mount, or for callers that it cannot inspect."""
 
-import contextlib
 import errno
 import fcntl
 import os
 import random
 import signal
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from harness import wait_until
 from mount_support import MIB, acquire_leases, requires_root, run_concurrently
+from test_mount_directory_entries import mount_in_pid_namespace
 from test_mount_lock_release import FileUser, can_lock
 
 
@@ -23,22 +22,6 @@ def cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 1, "--set", "meta.session_timeout=10s")
     cluster.run("volume", "create", "shots")
     return cluster
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, name, *options):
-    """Like a mount that root did not make, it cannot read the kernel stacks of its callers."""
-    path = cluster.root / f"{name}.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state"), *options]
-    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path,
-                           *options]) as process:
-        try:
-            wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-            yield path
-        finally:
-            subprocess.run(["fusermount3", "-uzq", path], check=False)
-            process.kill()
 
 
 def get_error_name(function, *arguments, **options):
@@ -115,20 +98,6 @@ def test_lock_on_unlinked_file_survives_the_expiry_of_its_session(cluster):
         os.kill(process_id, signal.SIGCONT)
     sentinel.run_statement("fcntl.flock(descriptor, fcntl.LOCK_UN)")
     assert get_error_name(os.mkdir, first.path / "directory") is None
-
-
-@requires_root
-@pytest.mark.xfail(reason="mount-24: the alias of a directory needs the caller's kernel stack", raises=AssertionError)
-def test_uninspectable_caller_finds_directory_below_its_former_child(cluster):
-    other = cluster.mount("shots").path
-    (other / "outer/inner").mkdir(parents=True)
-    with mount_in_pid_namespace(cluster, "first") as root:
-        descriptor = os.open(root / "outer/inner", os.O_RDONLY)
-        (other / "outer/inner").rename(other / "inner")
-        (other / "outer").rename(other / "inner/outer")
-        error_name = get_error_name(os.stat, "outer", dir_fd=descriptor)
-        os.close(descriptor)
-    assert error_name is None
 
 
 @requires_root

@@ -1,5 +1,6 @@
 """Names stay usable although the kernel keeps entries and inodes that no longer match the volume."""
 
+import contextlib
 import os
 import stat
 import subprocess
@@ -7,7 +8,7 @@ import threading
 
 import pytest
 
-from harness import wait_until
+from harness import ROWAN_BINARY, wait_until
 from mount_support import requires_root, run
 
 
@@ -16,6 +17,22 @@ def shots_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2)
     cluster.run("volume", "create", "shots")
     return cluster
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster, name, *options):
+    """Like a mount that root did not make, it cannot read the kernel stacks of its callers."""
+    path = cluster.root / f"{name}.mount"
+    path.mkdir()
+    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state"), *options]
+    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path,
+                           *options]) as process:
+        try:
+            wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
+            yield path
+        finally:
+            subprocess.run(["fusermount3", "-uzq", path], check=False)
+            process.kill()
 
 
 @pytest.mark.parametrize("is_replaced", [False, True], ids=["rmdir", "rename"])
@@ -79,6 +96,22 @@ def test_directory_is_found_below_its_former_child(mounts):
     path = first / "inner/outer"
     assert run("pwd", "-P", cwd=path, capture_output=True, text=True).stdout == f"{path}\n"
     os.close(descriptor)
+
+
+@requires_root
+def test_uninspectable_caller_finds_directory_below_its_former_child(shots_cluster):
+    other = shots_cluster.mount("shots").path
+    (other / "outer/inner").mkdir(parents=True)
+    (other / "outer/scene").touch()
+    with mount_in_pid_namespace(shots_cluster, "first") as root:
+        descriptor = os.open(root / "outer/inner", os.O_RDONLY)
+        try:
+            (other / "outer/inner").rename(other / "inner")
+            (other / "outer").rename(other / "inner/outer")
+            assert stat.S_ISREG(os.stat("outer/scene", dir_fd=descriptor).st_mode)
+            assert os.listdir(root / "inner/outer") == ["scene"]
+        finally:
+            os.close(descriptor)
 
 
 def test_open_fifo_outlives_its_inode(shots_cluster, mounts):

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import signal
+import struct
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -300,3 +301,44 @@ def test_late_release_of_a_closed_file_keeps_the_flock_of_the_next(create_cluste
         assert not try_flock(probe)
         for descriptor in (probe, bystander, reopened):
             os.close(descriptor)
+
+
+def try_description_lock(descriptor, offset):
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, offset, 1, 0))
+    except BlockingIOError:
+        return False
+    return True
+
+
+def test_new_open_file_inherits_no_lock_of_a_closed_one_whose_release_is_late(create_volume_cluster):
+    cluster = create_volume_cluster()
+    local, remote = (mount.path for mount in mount_twice(cluster))
+    affinity = os.sched_getaffinity(0)
+    for name in ("first", "second", "third"):
+        (remote / name).write_bytes(os.urandom(4 << 20))
+        probe, old_descriptor = (os.open(root / name, os.O_RDWR) for root in (remote, local))
+        assert try_description_lock(old_descriptor, 0)
+        with ThreadPoolExecutor() as executor:
+            try:
+                # The owner of such a lock is the address of the open file, which the kernel reuses on the same CPU.
+                os.sched_setaffinity(0, {max(affinity)})
+                for store in cluster.list_nodes("store"):
+                    cluster.pause_node(store)
+                os.posix_fadvise(old_descriptor, 0, 1 << 20, os.POSIX_FADV_WILLNEED)  # It delays the RELEASE.
+                time.sleep(0.1)
+                os.close(old_descriptor)
+                new_descriptor = os.open(local / name, os.O_RDWR)
+                new_lock = executor.submit(try_description_lock, new_descriptor, 100)
+                time.sleep(0.2)
+            finally:
+                os.sched_setaffinity(0, affinity)
+                for store in cluster.list_nodes("store"):
+                    cluster.resume_node(store)
+        try:
+            assert new_lock.result()
+            wait_until(lambda: try_description_lock(probe, 0), "the closed file's lock has ended", timeout=20)
+            assert not try_description_lock(probe, 100)
+        finally:
+            os.close(new_descriptor)
+            os.close(probe)

@@ -1,11 +1,13 @@
 """A writer that handles SIGINT or SIGTERM, and then closes its file itself (I17)."""
 
+import fcntl
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from mount_support import requires_root, start_python
+from harness import wait_until
+from mount_support import requires_root, start_python, try_lock
 from test_interrupted_writers import PRELUDE, check_causes, make_handler_script, run_writer
 
 pytestmark = [requires_root, pytest.mark.skipif("tracefs" not in Path("/proc/filesystems").read_text(),
@@ -49,9 +51,12 @@ def test_writer_that_completes_its_file_despite_a_signal_leaves_no_mark(assets_c
                       "os.close(descriptor); sys.exit(143)",
     }.items():
         run_writer(root / name, prelude + script)
-    survivor = start_python(f"{PRELUDE}{prelude}{write} terminate(); {write} os.close(descriptor); print(flush=True);"
-                            "input()", root / "survived")
+    survivor = start_python(f"{PRELUDE}{prelude}import fcntl; fcntl.flock(descriptor, fcntl.LOCK_EX); {write}"
+                            f"terminate(); {write} os.close(descriptor); print(flush=True); input()", root / "survived")
     assert survivor.stdout.readline()
+    with open(root / "survived") as file:
+        # The mount waits 5 s for the exit.
+        wait_until(lambda: try_lock(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB), "the lock has ended", timeout=4)
     check_causes(assets_cluster, {})
     survivor.communicate("\n", 60)
 

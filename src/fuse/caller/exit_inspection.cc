@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -60,18 +61,25 @@ bool HasSigtermInMask(pid_t thread_id, std::string_view mask_name) {
   return !masks.empty() && (masks.front() & (uint64_t{1} << (SIGTERM - 1))) != 0;
 }
 
-// Inode numbers repeat among file systems, and `stat` would send a request to this mount.
-bool IsFuseMount(pid_t thread_id, uint64_t mount_id) {
+// Inode numbers repeat among file systems, and `stat` would send a request to this mount. A line of `mountinfo` begins
+// with the mount's id, its parent's and its device number.
+bool IsMountOfDevice(pid_t thread_id, uint64_t mount_id, dev_t device_number) {
   const std::string mounts = "\n" + ReadProcessFile(thread_id, "mountinfo");
-  const size_t type_offset = mounts.find(" - ", mounts.find(fmt::format("\n{} ", mount_id)));
-  return type_offset != std::string::npos && std::string_view(mounts).substr(type_offset).starts_with(" - fuse");
+  const std::string prefix = fmt::format("\n{} ", mount_id);
+  const size_t line_offset = mounts.find(prefix);
+  const size_t device_offset =
+      line_offset != std::string::npos ? mounts.find(' ', line_offset + prefix.size()) : line_offset;
+  return device_offset != std::string::npos &&
+         std::string_view(mounts)
+             .substr(device_offset)
+             .starts_with(fmt::format(" {}:{} ", major(device_number), minor(device_number)));
 }
 
-bool HasStandardError(pid_t thread_id, uint64_t node) {
+bool HasStandardError(pid_t thread_id, dev_t device_number, uint64_t node) {
   const std::string text = ReadProcessFile(thread_id, "fdinfo/2");
   const std::vector<uint64_t> mount_ids = ParseStatusField(text, "mnt_id", 10);
   return ParseStatusField(text, "ino", 10) == std::vector{node} && !mount_ids.empty() &&
-         IsFuseMount(thread_id, mount_ids.front());
+         IsMountOfDevice(thread_id, mount_ids.front(), device_number);
 }
 
 // Without the ptrace permission, /proc shows every exit status as 0.
@@ -176,9 +184,9 @@ ExitKind ProcInspector::FindExitKind(pid_t thread_id) {
 }
 
 Task<bool> ProcInspector::IsStandardError(pid_t thread_id, uint64_t node) {
-  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id, node] {
+  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id, device_number = device_number_, node] {
     const pid_t holder = IsExiting(thread_id) ? static_cast<pid_t>(ReadStatNumber(thread_id, kParentField)) : thread_id;
-    return HasStandardError(holder, node);
+    return HasStandardError(holder, device_number, node);
   });
 }
 

@@ -24,6 +24,7 @@ class ProcInspector final : public CallerInspector {
 
   // For a mount that can have writers: subscribes to the kernel's events about signals and exits.
   void StartProcessEvents();
+  void set_device_number(dev_t device_number) { device_number_ = device_number; }
 
   Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) override;
   Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) override;
@@ -67,6 +68,7 @@ class ProcInspector final : public CallerInspector {
   std::optional<SystemCall> TryReadTransferCall(pid_t thread_id);
 
   PosixRuntime& runtime_;
+  dev_t device_number_ = 0;                       // Of the mount.
   Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
   LruCache<pid_t, std::weak_ptr<PidfdMonitor>> process_monitors_;

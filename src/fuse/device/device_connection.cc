@@ -57,6 +57,7 @@ Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::functi
   co_await runtime_.Yield();  // Installs the signal handlers.
   if (!options().is_read_only) inspector_.StartProcessEvents();
   ROWAN_CO_RETURN_IF_ERROR(Mount());
+  inspector_.set_device_number(supervisor_.mount().device_number);
   ROWAN_CO_RETURN_IF_ERROR(Attach(file_system, fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0)));
   is_attached_.Set({});
   on_ready_ = [&] {

@@ -58,10 +58,14 @@ Task<Status> DeferredCalls::RunUnlessHeld(pid_t thread_id, VolumeClient& client,
   co_return status;
 }
 
-Status DeferredCalls::RequestRepetition(pid_t thread_id, const VolumeClient& client) {
+void DeferredCalls::RecordRepetition(pid_t thread_id, const VolumeClient& client) {
   repeated_calls_.Insert(thread_id, {client.volume().id});
   call_records_.Insert(thread_id, {&connection_.retained_memory(), RecordKind::kRepeatedCall})
       .Store(RetainedCall{thread_id, client.volume().id});
+}
+
+Status DeferredCalls::RequestRepetition(pid_t thread_id, const VolumeClient& client) {
+  RecordRepetition(thread_id, client);
   return MakeError(ErrorCode::kStale);
 }
 

@@ -23,6 +23,9 @@ class DeferredCalls {
   Task<Status> RunSambaOpen(fuse_req_t request, VolumeClient& client, uint64_t node, Task<Status> handler);
   bool IsSambaOpen(pid_t thread_id, int flags);
 
+  // For a call that has used up its repetition for another reason. Call it before RunCreation or RunNameChange.
+  void RecordRepetition(pid_t thread_id, const VolumeClient& client);
+
   // Whether the query of `thread_id` begins a second path walk. It must then run WaitAndRepeat instead of its handler.
   bool ShouldWait(pid_t thread_id, const VolumeClient& client);
   Task<Status> WaitAndRepeat(fuse_req_t request, VolumeClient& client);

@@ -26,7 +26,7 @@ Task<bool> HiddenWriters::RecordClose(fuse_req_t request, InodeId inode, uint64_
   // Without a WRITE, any holder may be the writer: mapped pages, copies and truncations name no lock owner.
   const auto writers = writers_.find(inode);
   const bool is_writer = writers != writers_.end();
-  if (is_writer && writers->second.erase(lock_owner) == 0) co_return false;
+  if (is_writer && !writers->second.contains(lock_owner)) co_return false;
   if (fuse_req_interrupted(request) == 0) co_await runtime_.Sleep(kImmediateInterruptDelay);
   const bool is_immediate = fuse_req_interrupted(request) != 0;
   if (!is_immediate) co_await runtime_.Sleep(kMaxInterruptDelay);

@@ -36,7 +36,8 @@ class HiddenWriters {
   void ForgetNonWriters(InodeId inode);
 
   Runtime& runtime_;
-  // For each file with a WRITE, the lock owners that have sent one since their last FLUSH.
+  // For each file with a WRITE, the lock owners that have sent one. A FLUSH may be that of a duplicate descriptor, so
+  // it removes none.
   std::map<InodeId, std::set<uint64_t>> writers_;
   std::map<std::pair<InodeId, uint64_t>, Suspect> suspects_;  // By file and lock owner.
   // The lock owners that have survived an INTERRUPT, and the time until which further ones do not count.

@@ -18,13 +18,25 @@ MovedDirectories::MovedDirectories(Runtime& runtime, CallerInspector& inspector)
     : runtime_(runtime),
       inspector_(inspector),
       lookups_(kMaxThreadCount),
+      repetition_times_(kMaxThreadCount),
       parents_(kMaxDirectoryCount),
+      unconfirmed_parents_(kMaxDirectoryCount),
       rename_epoch_(runtime.Now().time_since_epoch().count()) {}
 
+bool MovedDirectories::MayBeRepeatedCall(pid_t thread_id) {
+  const TimePoint* const time = repetition_times_.Find(thread_id);
+  return time != nullptr && runtime_.Now() < *time + kRepetitionTimeout;
+}
+
+const InodeId* MovedDirectories::FindParent(InodeId directory) {
+  const InodeId* const parent = parents_.Find(directory);
+  return parent != nullptr ? parent : unconfirmed_parents_.Find(directory);
+}
+
 bool MovedDirectories::IsKnownAncestor(InodeId directory, InodeId descendant) {
-  const InodeId* ancestor = parents_.Find(descendant);
+  const InodeId* ancestor = FindParent(descendant);
   for (size_t depth = 0; ancestor != nullptr && *ancestor != directory && depth < kMaxDepth; ++depth) {
-    ancestor = parents_.Find(*ancestor);
+    ancestor = FindParent(*ancestor);
   }
   return ancestor != nullptr && *ancestor == directory;
 }
@@ -53,6 +65,7 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, InodeId
     const bool needs_alias = is_below_alias || (is_repeated && last->is_first_lookup);
     lookups_.Insert(thread_id, {parent, directory, runtime_.Now(), /*is_first_lookup=*/true, needs_alias});
     parents_.Insert(directory, InodeId());
+    if (needs_alias) repetition_times_.Insert(thread_id, runtime_.Now());
     co_return needs_alias;
   }
   // The revalidated entry may be an alias, or another directory's. A first lookup then follows.
@@ -63,6 +76,7 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, InodeId
     parents_.Insert(directory, parent);
   } else {
     parents_.Erase(directory);
+    unconfirmed_parents_.Insert(directory, parent);
   }
   co_return false;
 }
@@ -81,12 +95,14 @@ void MovedDirectories::RecordMutation(const Operation& operation, const Mutation
   // The result names only one of the two inodes that an exchange moves.
   if (rename != nullptr && rename->mode == RenameMode::kExchange) {
     parents_.Clear();
+    unconfirmed_parents_.Clear();
     ++rename_epoch_;
   }
   if (!result.attributes || !S_ISDIR(result.attributes->mode)) return;
   if (rename != nullptr) {
     // The kernel may have moved the alias instead.
     parents_.Erase(result.attributes->inode);
+    unconfirmed_parents_.Erase(result.attributes->inode);
     ++rename_counts_[result.attributes->inode.value() % rename_counts_.size()];
   } else if (const auto* creation = std::get_if<CreateInode>(&operation)) {
     parents_.Insert(result.attributes->inode, creation->directory);

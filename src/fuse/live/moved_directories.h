@@ -27,6 +27,9 @@ class MovedDirectories {
 
   // Call it for every LOOKUP in `parent` that has found `directory`. True if the reply must have the alias.
   Task<bool> NeedsAlias(pid_t thread_id, InodeId parent, InodeId directory);
+  // Whether the thread's present call may have got an alias after a failed move, so that the kernel will not repeat it
+  // again.
+  bool MayBeRepeatedCall(pid_t thread_id);
   fuse_entry_param MakeAliasEntry(NodeMap nodes, InodeId parent, const Attributes& directory) const;
   // Call it before the reply, with which the kernel creates or moves the operation's entries.
   void RecordMutation(const Operation& operation, const MutationResult& result);
@@ -41,14 +44,18 @@ class MovedDirectories {
     bool is_alias = false;
   };
 
+  const InodeId* FindParent(InodeId directory);
   bool IsKnownAncestor(InodeId directory, InodeId descendant);
 
   Runtime& runtime_;
   CallerInspector& inspector_;
   LruCache<pid_t, Lookup> lookups_;
+  LruCache<pid_t, TimePoint> repetition_times_;
   // By directory, the parent under which the kernel has it, or InodeId() amid a move. A match saves the inspection of
   // the caller.
   LruCache<InodeId, InodeId> parents_;
+  // The same after a lookup of unknown origin, which may have failed to move the entry.
+  LruCache<InodeId, InodeId> unconfirmed_parents_;
   // Changes with each exchange, which may move any alias, and differs from the values of the mount's earlier processes.
   uint64_t rename_epoch_;
   // By inode id modulo the size, the other renames, with which the kernel may have moved that directory's alias.

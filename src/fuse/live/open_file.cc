@@ -117,22 +117,28 @@ bool OpenFile::IsWritable(uint64_t handle) const {
   return found != state_.handles.end() && found->second;
 }
 
+Task<> OpenFile::ReleaseLocks(uint64_t handle) {
+  RemoveSambaHandle(handle);
+  for (const auto& [holder, lock_handle] : state_.lock_handles) {
+    if (lock_handle == handle) QueueUnlock(MakeUnlock(holder));
+  }
+  if (state_.lock_ranges_by_handle.contains(handle)) co_await QueueInheritedUnlocks(handle);
+  while (MaySucceedLater(co_await CommitUnlocks())) co_await runtime_.Sleep(kRetryInterval);
+}
+
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
   if (IsWritable(handle) && signaled_writers_.has_suspects()) {
+    co_await ReleaseLocks(handle);  // They must not last until a suspect has exited.
     const bool has_killed_writer = co_await signaled_writers_.WaitForSuspects();
     // A change that the signal has made fail is the more exact cause.
     if (has_killed_writer && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
     RetainState();
   }
-  RemoveSambaHandle(handle);
   const bool was_writable = std::exchange(state_.handles[handle], false);
   state_.failed_handles.erase(handle);
   if (was_writable && unclosed_writers_.RecordRelease(handle)) RecordFailure(UnfinishedCause::kWriterKilled);
   if (!has_writable_handles()) BeginClose();
-  for (const auto& [holder, lock_handle] : state_.lock_handles) {
-    if (lock_handle == handle) QueueUnlock(MakeUnlock(holder));
-  }
-  while (MaySucceedLater(co_await CommitUnlocks())) co_await runtime_.Sleep(kRetryInterval);
+  co_await ReleaseLocks(handle);
   if (was_writable && has_pending_close_) co_await client_.WaitForNextMutation(kMaxFinishDelay);
   while (has_pending_close_) {
     const Status status = co_await Finish();
@@ -383,16 +389,42 @@ Task<std::optional<Status>> OpenFile::AddLock(FileLock lock, uint64_t handle) {
   FileLock range = lock;
   range.type = LockType::kShared;
   LockList previous_ranges = std::exchange(state_.lock_ranges, ChangeLocks(state_.lock_ranges, range));
+  auto previous_ranges_by_handle = state_.lock_ranges_by_handle;
+  RemoveHandleRanges(range);
+  if (!state_.samba_handles.contains(handle)) {
+    LockList& handle_ranges = state_.lock_ranges_by_handle[handle];
+    handle_ranges = ChangeLocks(std::move(handle_ranges), range);
+  }
   state_.lock_handles[holder] = handle;
   RetainState();
   const Status status = co_await CommitLock(lock);
   if (status.ok()) lock_changed_.NotifyAll();
   if (status.code == ErrorCode::kWouldBlock || status.code == ErrorCode::kNoSpace) {
     state_.lock_ranges = std::move(previous_ranges);
+    state_.lock_ranges_by_handle = std::move(previous_ranges_by_handle);
     if (!HasLockRange(holder)) state_.lock_handles.erase(holder);
     RetainState();
   }
   co_return status;
+}
+
+// It keeps empty lists, because a refused lock restores their ranges.
+void OpenFile::RemoveHandleRanges(FileLock range) {
+  range.type = LockType::kUnlocked;
+  for (auto& [handle, ranges] : state_.lock_ranges_by_handle) ranges = ChangeLocks(std::move(ranges), range);
+}
+
+Task<> OpenFile::QueueInheritedUnlocks(uint64_t handle) {
+  const auto permit = co_await lock_mutex_.Acquire();
+  const auto entry = state_.lock_ranges_by_handle.extract(handle);
+  if (entry.empty()) co_return;
+  for (FileLock range : entry.mapped()) {
+    const auto holder = state_.lock_handles.find({range.owner, range.is_flock});
+    if (holder == state_.lock_handles.end() || holder->second == handle) continue;
+    range.type = LockType::kUnlocked;
+    state_.pending_unlocks.push_back(range);
+  }
+  RetainState();
 }
 
 bool OpenFile::HasLockRange(LockHolder holder) const {
@@ -509,7 +541,10 @@ Task<Status> OpenFile::TryUnlocks() {
     const bool is_refused = status.code == ErrorCode::kNoSpace && unlock.first_offset > 0;
     if (!is_unlocked && !is_refused) co_return status;
     state_.pending_unlocks.erase(state_.pending_unlocks.begin());
-    if (is_unlocked) state_.lock_ranges = ChangeLocks(std::move(state_.lock_ranges), unlock);
+    if (is_unlocked) {
+      state_.lock_ranges = ChangeLocks(std::move(state_.lock_ranges), unlock);
+      RemoveHandleRanges(unlock);
+    }
     if (const LockHolder holder{unlock.owner, unlock.is_flock}; !HasLockRange(holder)) {
       state_.lock_handles.erase(holder);
     }

@@ -146,6 +146,9 @@ class OpenFile {
     std::map<uint64_t, pid_t> samba_handles;  // To the smbd that has opened the handle.
     uint64_t announced_size = 0;              // To which an SMB client has extended the empty file.
     uint64_t max_write_end_offset = 0;        // Since then.
+    // The parts of `lock_ranges` that each handle was the last to set. A new open file description can have the lock
+    // owner of a closed one whose RELEASE is late.
+    std::map<uint64_t, LockList> lock_ranges_by_handle;
   };
 
   // Call it after each change of `state_`.
@@ -158,7 +161,11 @@ class OpenFile {
   void BeginClose();
   // If `handle` is of an smbd that has another handle, moves its locks to that one.
   void RemoveSambaHandle(uint64_t handle);
+  Task<> ReleaseLocks(uint64_t handle);
   static FileLock MakeUnlock(LockHolder holder) { return {.is_flock = holder.second, .owner = holder.first}; }
+  // Queues the unlocks of what `handle` has set for a holder that has used another handle since.
+  Task<> QueueInheritedUnlocks(uint64_t handle);
+  void RemoveHandleRanges(FileLock range);
   bool HasLockRange(LockHolder holder) const;
   // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
   Task<std::optional<Status>> AddLock(FileLock lock, uint64_t handle);
