@@ -50,7 +50,7 @@ print(wrong_count, len(sizes))
 INTERFERENCE_SCRIPT = """
 import ctypes, mmap, os, select, sys
 path, method = sys.argv[1:]
-flags = {"copy": os.O_RDWR, "append": os.O_WRONLY | os.O_APPEND}.get(method, os.O_RDONLY)
+flags = {"copy": os.O_RDWR, "write_only_copy": os.O_WRONLY, "append": os.O_WRONLY | os.O_APPEND}.get(method, 0)
 file, output = os.open(path, flags), os.memfd_create("output")
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
@@ -64,6 +64,9 @@ def call_link():
 
 def call_copy():
     os.copy_file_range(source, file, 1, 0, 0)
+
+# Unlike a copy into a file that may be mapped, it never becomes a write.
+call_write_only_copy = call_copy
 
 def call_chmod():
     os.fchmod(file, 0o644)
@@ -210,7 +213,7 @@ def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copie
                               copier_count) == 0
 
 
-@pytest.mark.parametrize("method", ["link", "chmod", "copy", "truncate", "fault"])
+@pytest.mark.parametrize("method", ["link", "chmod", "copy", "write_only_copy", "truncate", "fault"])
 def test_copies_of_a_rewritten_file_have_no_zeros_beside_other_local_calls(mounts, method):
     (mounts[1] / "file").write_bytes(b"x")
     with start_python(INTERFERENCE_SCRIPT, mounts[0] / "file", method) as process:

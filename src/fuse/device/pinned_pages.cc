@@ -41,17 +41,41 @@ void PinnedPages::RecordDrop(uint64_t node) {
   file->second.last_drop_time = kernel_.runtime().Now();
 }
 
+void PinnedPages::RecordDroppingReply(uint64_t node, pid_t thread_id) {
+  if (!files_.contains(node)) return;
+  RecordDrop(node);
+  RecordReply(thread_id);
+  dropping_replies_.try_emplace(node, kernel_).first->second.AddCurrentReply({.is_extension = true});
+}
+
 void PinnedPages::RecordReply(pid_t thread_id) {
   if (thread_id != 0 && !files_.empty()) thread_drop_counts_.Insert(thread_id, drop_count_);
 }
 
 PinnedPages::Read PinnedPages::BeginRead(pid_t thread_id) {
-  const uint64_t* const drop_count = thread_drop_counts_.Find(thread_id);
+  uint64_t* const drop_count = thread_drop_counts_.Find(thread_id);
+  // The thread's own drops have preceded this read, but may follow the start of others.
+  for (auto replies = dropping_replies_.begin(); replies != dropping_replies_.end();) {
+    replies->second.RecordRequest(thread_id);
+    if (!replies->second.empty()) {
+      ++replies;
+      continue;
+    }
+    const bool is_current = drop_count != nullptr && *drop_count == drop_count_;
+    RecordDrop(replies->first);
+    if (is_current) *drop_count = drop_count_;
+    replies = dropping_replies_.erase(replies);
+  }
   return {thread_id, drop_count != nullptr ? *drop_count : 0, kernel_.runtime().Now()};
 }
 
 Task<Status> PinnedPages::CheckRead(Read read) {
   if (files_.empty() || read.thread_id == 0) co_return Status{};
+  for (auto replies = dropping_replies_.begin(); replies != dropping_replies_.end();) {
+    RecordDrop(replies->first);
+    replies->second.RemoveAppliedReplies();
+    replies = replies->second.empty() ? dropping_replies_.erase(replies) : std::next(replies);
+  }
   BufferMappings mappings;
   if (running_drop_count_ > 0 || drop_count_ > read.drop_count) {
     mappings = co_await kernel_.inspector().FindReadBufferMappings(read.thread_id);

@@ -8,6 +8,7 @@
 
 #include "base/lru_cache.h"
 #include "fuse/device/kernel.h"
+#include "fuse/page_cache/pending_replies.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -25,11 +26,16 @@ class PinnedPages {
 
   // Only files that may have a shared writable mapping matter.
   void AddFile(uint64_t node) { files_.try_emplace(node); }
-  void RemoveFile(uint64_t node) { files_.erase(node); }
+  void RemoveFile(uint64_t node) {
+    files_.erase(node);
+    dropping_replies_.erase(node);
+  }
   // `drop` continues if the caller is cancelled, as its notification does.
   Task<> RunDrop(uint64_t node, Task<> drop);
-  // For a reply after which the kernel drops the pages itself.
+  // For pages that the kernel drops itself.
   void RecordDrop(uint64_t node);
+  // Call it before the reply to a write or copy, whose thread drops the pages of its range when it next runs.
+  void RecordDroppingReply(uint64_t node, pid_t thread_id);
   // Call it before the reply to a request for which the thread has pinned nothing.
   void RecordReply(pid_t thread_id);
 
@@ -48,6 +54,7 @@ class PinnedPages {
 
   Kernel& kernel_;
   std::map<uint64_t, File> files_;
+  std::map<uint64_t, PendingReplies> dropping_replies_;  // By node.
   uint64_t drop_count_ = 0;
   size_t running_drop_count_ = 0;
   LruCache<pid_t, uint64_t> thread_drop_counts_;

@@ -22,6 +22,8 @@ constexpr Duration kMinRetryDelay = 1ms;
 // A grant is refused if it has crossed a revocation, and also until the first renewal of this host's leases.
 constexpr Duration kMaxRefreshRetryDelay = 4ms;
 constexpr Duration kMaxOpenRetryDelay = 128ms;
+// Less than the time from the end of a lease on this host to its end on the leader.
+constexpr Duration kGuardInterval = 100ms;
 constexpr Duration kOpenRetryPause = 5s;
 // For the result of an own commit that a poll's answer has overtaken.
 constexpr Duration kOwnResultTimeout = 250ms;
@@ -56,11 +58,13 @@ bool InodeWatcher::OpenInode::HasOvertaken(const MutationReply& reply) const {
          (update_number > reply.start_update_count && !HasSamePermissions(update_attributes, reply.attributes));
 }
 
-InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel)
+InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel,
+                           PageDropper drop_pages)
     : runtime_(runtime),
       client_(client),
       uses_leases_(uses_leases),
       update_kernel_(std::move(update_kernel)),
+      drop_pages_(std::move(drop_pages)),
       session_(client.session()),
       repayment_times_(kMaxDelayedInodeCount),
       refresh_slots_(kMaxRefreshCount) {}
@@ -162,6 +166,24 @@ void InodeWatcher::RemoveHandle(InodeId id, uint64_t handle) {
   inodes_by_key_.erase(GetContentKey(client_.volume().id, id));
   inodes_by_key_.erase(GetPermissionsKey(client_.volume().id, id));
   inodes_.erase(found);
+}
+
+bool InodeWatcher::IsGuarded(const OpenInode& inode) const {
+  const Usage usage = inode.GetUsage();
+  return inode.has_changed && usage.is_readable && !usage.is_writable && CanWatch();
+}
+
+Task<Status> InodeWatcher::PreparePageRead(InodeId id) {
+  const auto found = inodes_.find(id);
+  if (found == inodes_.end() || !IsGuarded(*found->second) || FindCover(id, {.is_readable = true})) co_return Status{};
+  co_return (co_await AcquireWatch(id, {.is_readable = true}, kMaxOpenRetryDelay)).status();
+}
+
+Task<> InodeWatcher::GuardPages(SharedInode inode) {
+  while (!inode->handles.empty()) {
+    if (IsGuarded(*inode) && !FindCover(inode->inode, {.is_readable = true})) co_await drop_pages_(inode->inode);
+    co_await runtime_.Sleep(kGuardInterval);
+  }
 }
 
 Task<Status> InodeWatcher::RunChange(InodeId id, Task<Status> change) {
@@ -317,7 +339,7 @@ Task<> InodeWatcher::WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_
 Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
   while (!inode->handles.empty()) {
     const uint64_t request_count = inode->request_count;
-    const bool is_covered = co_await Refresh(*inode);
+    const bool is_covered = co_await Refresh(inode);
     inode->satisfied_request_count = request_count;
     inode->changed.NotifyAll();
     if (inode->request_count != request_count || inode->handles.empty()) continue;
@@ -333,7 +355,8 @@ Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
   inode->is_refreshing = false;
 }
 
-Task<bool> InodeWatcher::Refresh(OpenInode& inode) {
+Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
+  OpenInode& inode = *shared_inode;
   const Semaphore::Permit permit = co_await refresh_slots_.Acquire();
   if (inode.handles.empty()) co_return false;
   const Usage usage = inode.GetUsage();
@@ -358,10 +381,14 @@ Task<bool> InodeWatcher::Refresh(OpenInode& inode) {
   }
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage);
+  const bool has_changed = inode.max_version && attributes->content_version > inode.max_version;
   inode.update_attributes = *attributes;
   inode.update_number = ++update_count_;
   inode.max_version = std::max(inode.max_version, attributes->content_version);
   co_await update_kernel_(*attributes, usage.is_readable);
+  if (has_changed && usage.is_readable && !usage.is_writable && !std::exchange(inode.has_changed, true)) {
+    refreshes_.Spawn(GuardPages(shared_inode));
+  }
   // A mutation of this host may have returned the lease meanwhile.
   co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);
 }

@@ -5,6 +5,9 @@
 // precedes any other host's change. A revocation is acknowledged only after a *refresh*, which acquires a watch and
 // updates the kernel. So another host's change returns only once the kernel has it. An inode that cannot be covered,
 // as without leases or before feature version 4, is polled.
+//
+// A file that this host only reads, and that has changed while it was open, is *guarded*: it keeps no pages without a
+// watch. Other files keep theirs, so that running programs outlast an outage, and no dirty or pinned page is dropped.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,8 +33,10 @@ class InodeWatcher final : public ExternalCache {
   };
   // Gives the kernel the permissions of `attributes`, and with `includes_content` also the size and current pages.
   using KernelUpdater = std::function<Task<>(Attributes attributes, bool includes_content)>;
+  using PageDropper = std::function<Task<>(InodeId)>;
 
-  InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel);
+  InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel,
+               PageDropper drop_pages);
 
   // Nothing is refreshed before Start or after Stop.
   void Start();
@@ -46,6 +51,8 @@ class InodeWatcher final : public ExternalCache {
   // The kernel has `attributes`, or is being given them. A default value means that its copy is unknown.
   void AddHandle(InodeId inode, uint64_t handle, Usage usage, const Attributes& attributes = {});
   void RemoveHandle(InodeId inode, uint64_t handle);
+  // Call it before the kernel's read of pages.
+  Task<Status> PreparePageRead(InodeId inode);
   // Call it after this host's mutation, which may have returned the lease that covered an inode. No path leads to
   // `removed_inode`, so its permissions can wait for the sweep.
   Task<> ReplaceReturnedLeases(InodeId removed_inode = {});
@@ -84,6 +91,7 @@ class InodeWatcher final : public ExternalCache {
     std::map<uint64_t, Usage> handles;
     bool is_covered = false;
     bool is_refreshing = false;
+    bool has_changed = false;  // While it had no writable handle.
     // A refresh satisfies the requests that preceded its start.
     uint64_t request_count = 0;
     uint64_t satisfied_request_count = 0;
@@ -110,7 +118,9 @@ class InodeWatcher final : public ExternalCache {
   Task<> RefreshInodes(const std::vector<SharedInode>& inodes);
   Task<> RunRefreshes(SharedInode inode);
   // Returns whether the inode is covered, unless a revocation has arrived meanwhile.
-  Task<bool> Refresh(OpenInode& inode);
+  Task<bool> Refresh(const SharedInode& inode);
+  bool IsGuarded(const OpenInode& inode) const;
+  Task<> GuardPages(SharedInode inode);
   Task<> RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,
                            std::function<void()> invalidate_permissions);
   Task<> SweepInodes();
@@ -119,6 +129,7 @@ class InodeWatcher final : public ExternalCache {
   VolumeClient& client_;
   const bool uses_leases_;
   KernelUpdater update_kernel_;
+  PageDropper drop_pages_;
   bool is_running_ = false;
   uint64_t update_count_ = 0;
   SessionId session_;  // Of the watches.

@@ -1,5 +1,8 @@
 // The handlers of LiveFileSystem that read or change the data of open files.
 #include <linux/falloc.h>
+#include <unistd.h>
+
+#include <cerrno>
 
 #include "base/log.h"
 #include "client/masked_write.h"
@@ -92,6 +95,7 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
   if (!data.empty()) {
     co_await page_cache_.PrepareReadReply(part.inode, part.range.offset + data.size());
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.DropPagesOlderThanRead(part.inode, part.range.offset));
     ROWAN_CO_RETURN_IF_ERROR(co_await connection().pinned_pages().CheckRead(read));
   }
   co_return connection().ReplyWithData(request, data);
@@ -112,6 +116,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
       co_await baselines_.PrepareRead(inode, range);
     }
   }
+  ROWAN_CO_RETURN_IF_ERROR(co_await watcher_.PreparePageRead(inode));
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data,
                             co_await page_cache_.ReadPages(part, ReadFully(inode.value(), range)));
   if (open_file) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
@@ -156,6 +161,9 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
   } else {
     write.is_append = (file.flags & O_APPEND) != 0;
+    // The kernel has dropped the pages of the range before it has sent this request.
+    const bool has_dropped_pages = page_cache_.MayHaveMappedPages(part.inode, write.offset);
+    if (has_dropped_pages) connection().pinned_pages().RecordDrop(nodes_.GetNode(part.inode));
     if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
       hidden_writers_.RecordWrite(part.inode, file.lock_owner);
     }
@@ -170,6 +178,9 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
         part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
     if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
     watcher_.WatchWriteReply(connection(), part.inode, part.range.offset + part.range.length, update_count);
+    if (has_dropped_pages || page_cache_.MayHaveMappedPages(part.inode, write.offset)) {
+      connection().pinned_pages().RecordDroppingReply(nodes_.GetNode(part.inode), part.thread_id);
+    }
   }
   fuse_reply_write(request, part.range.length);
   co_return Status{};
@@ -274,6 +285,16 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
                  .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                  .target_inode = InodeId(target),
                  .target_offset = static_cast<uint64_t>(target_offset)};
+  // After a copy the kernel discards its first and last page, with any store to their other bytes. After EOPNOTSUPP it
+  // copies by writes instead.
+  const auto may_discard_stores = [&](uint64_t copied_bytes) {
+    const auto is_in_mapped_page = [&](uint64_t offset) {
+      return offset % getpagesize() != 0 && page_cache_.MayHaveMappedPages(copy.target_inode, offset);
+    };
+    return copied_bytes > 0 &&
+           (is_in_mapped_page(copy.target_offset) || is_in_mapped_page(copy.target_offset + copied_bytes));
+  };
+  if (may_discard_stores(copy.source_range.length)) co_return ReplyError(request, EOPNOTSUPP);
   const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
@@ -287,6 +308,11 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
   // The kernel ends a copy at the size that it last saw, without a request.
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
+  // A page has been read meanwhile, or the source has ended early. The writes then repeat the same bytes.
+  if (may_discard_stores(result.range.length)) co_return ReplyError(request, EOPNOTSUPP);
+  if (page_cache_.MayHaveMappedPages(copy.target_inode, copy.target_offset)) {
+    connection().pinned_pages().RecordDroppingReply(nodes_.GetNode(copy.target_inode), fuse_req_ctx(request)->pid);
+  }
   watcher_.WatchWriteReply(connection(), copy.target_inode, target_offset + result.range.length, update_count);
   fuse_reply_write(request, result.range.length);
   co_return Status{};

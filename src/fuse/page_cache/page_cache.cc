@@ -223,6 +223,12 @@ bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
   return !file || (size >= file->min_size && size <= file->GetMaxSize()) || ContainsOffset(file->outgrown_sizes, size);
 }
 
+bool PageCache::MayHaveMappedPages(InodeId inode, uint64_t offset) const {
+  const auto file = FindFile(inode);
+  return file && file->page_end_offset > offset &&
+         file->HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) == O_RDWR; });
+}
+
 bool PageCache::HasParallelWrites(InodeId inode) const {
   const auto file = FindFile(inode);
   return file && file->has_parallel_writes;
@@ -645,7 +651,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
   const uint64_t end_offset = range.offset + data.size();
   if (!data.empty()) {
-    if (file->HasHandleWithFlags(IsWritable)) co_await WaitForGrowth(*file, part.thread_id, end_offset);
+    if (MayHaveMappedPages(part.inode, range.offset)) co_await WaitForGrowth(*file, part.thread_id, end_offset);
     file->data_end_offset = std::max(file->data_end_offset, end_offset);
     if (auto& probed_end = file->probe_data_end_offset) probed_end = std::max(*probed_end, end_offset);
     // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
@@ -761,6 +767,25 @@ Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
   if (end_offset <= file->size.bytes) co_return;
   const uint64_t size = co_await DropPages(*file, {.offset = file->min_size}, end_offset, /*is_binding=*/false);
   co_await RaiseSize(*file, size);
+}
+
+Task<Status> PageCache::DropPagesOlderThanRead(InodeId inode, uint64_t offset) {
+  const auto file = FindFile(inode);
+  if (!file || file->page_end_offset <= offset || file->HasHandleWithFlags(IsWritable)) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes current, co_await fetch_attributes_(inode));
+  if (file->page_version >= current.content_version) co_return Status{};
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  if (file->page_version >= current.content_version) co_return Status{};
+  co_await DropPages(*file, {});
+  file->page_version = current.content_version;
+  co_return Status{};
+}
+
+Task<> PageCache::DropAllPages(InodeId inode) {
+  const auto file = FindFile(inode);
+  if (!file || file->page_end_offset == 0) co_return;
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  co_await DropPages(*file, {});
 }
 
 Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {

@@ -62,6 +62,10 @@ class PageCache {
   Task<Result<BufferList>> ReadPages(CallPart part, Task<Result<BufferList>> read);
   // Call it before the reply to a direct read or an append whose data ends at `end_offset`.
   Task<> PrepareReadReply(InodeId inode, uint64_t end_offset);
+  // Call it after a direct read from `offset`, which may have seen a change whose revocation has yet to arrive. Without
+  // a writable handle, any new version is another host's, so the pages that are older go.
+  Task<Status> DropPagesOlderThanRead(InodeId inode, uint64_t offset);
+  Task<> DropAllPages(InodeId inode);
   // Runs `change`, after whose success the kernel extends its size to the end of `part`.
   Task<Status> RunWrite(CallPart part, Task<Status> change);
   // The part of RunWrite that follows the change, for a range that the kernel drops from its cache itself.
@@ -99,6 +103,8 @@ class PageCache {
   std::optional<Attributes> FindLastAttributes(InodeId inode) const;
   // False only if the kernel's size of an open file is certain to have differed from `size` since the last write.
   bool MayBeKernelSize(InodeId inode, uint64_t size) const;
+  // Whether a shared writable mapping may have a page at or after `offset`.
+  bool MayHaveMappedPages(InodeId inode, uint64_t offset) const;
   // Whether the kernel has sent writes of the file in parallel, as for the parts of one large asynchronous call.
   bool HasParallelWrites(InodeId inode) const;
 

@@ -1,0 +1,101 @@
+"""A mapping stays consistent with the copies, writes and reads of its own host."""
+
+import itertools
+import mmap
+import os
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from mount_support import MIB
+from test_mount_kernel_state import is_waiting_for_mount, pause_nodes
+from test_mount_page_cache import PAGE
+from test_mount_slow_callers import repeat_in_process
+
+COUNTER = struct.Struct(">Q")
+
+
+def submit_waiting_call(executor, function, *arguments):
+    """Returns the call's future once it waits for its mount."""
+    task_directory = Path(f"/proc/self/task/{executor.submit(threading.get_native_id).result()}")
+    result = executor.submit(function, *arguments)
+    wait_until(lambda: is_waiting_for_mount(task_directory), "the call waits")
+    return result
+
+
+def test_copy_keeps_mapped_stores_to_other_bytes_of_its_page(mounts):
+    (mounts[0] / "source").write_bytes(b"s" * 32)
+    (mounts[0] / "target").write_bytes(bytes(PAGE))
+    with open(mounts[0] / "source", "rb") as source, open(mounts[0] / "target", "r+b") as target, \
+            mmap.mmap(target.fileno(), 0) as mapping:
+        def copy_source():
+            assert os.copy_file_range(source.fileno(), target.fileno(), 32, 0, 2048) == 32
+            time.sleep(0.002)
+
+        mapping[0] = 1
+        with repeat_in_process(copy_source):
+            for offset in range(300):
+                mapping[offset] = 1
+                time.sleep(offset % 5 / 1000)
+                mapping.flush()
+    assert (mounts[1] / "target").read_bytes() == (b"\1" * 300).ljust(2048, b"\0") + b"s" * 32 + bytes(PAGE - 2080)
+
+
+def test_read_into_a_mapping_is_saved_beside_a_write_to_its_page(shots_cluster, mounts):
+    expected = os.urandom(100)
+    for name in map(str, range(3)):
+        (mounts[1] / f"source-{name}").write_bytes(bytes(2 * MIB) + expected + bytes(2 * MIB))
+        (mounts[0] / name).write_bytes(bytes(PAGE))
+        with open(mounts[0] / f"source-{name}", "rb") as source, open(mounts[0] / name, "r+b") as target, \
+                mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(1) as reader, \
+                ThreadPoolExecutor(1) as writer:
+            def read_into_mapping():
+                with memoryview(mapping) as view, view[:100] as buffer:
+                    return os.preadv(source.fileno(), [buffer], 2 * MIB)
+
+            mapping[0] = 0
+            with pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
+                read = submit_waiting_call(reader, read_into_mapping)
+                write = submit_waiting_call(writer, os.pwrite, target.fileno(), b"w" * 8, 2000)
+                time.sleep(0.05)  # The write saves the page before it drops it.
+            assert (read.result(), write.result()) == (100, 8)
+            mapping.flush()
+        assert (mounts[1] / name).read_bytes()[:100] == expected
+
+
+@pytest.mark.parametrize("mode", ["rb", pytest.param("r+b", marks=pytest.mark.xfail(
+    reason="history4-4: a read can overtake the refresh of a writable file", raises=AssertionError, strict=False))])
+def test_mapping_is_not_older_than_an_earlier_read(mounts, mode):
+    (mounts[1] / "file").write_bytes(COUNTER.pack(0))
+    values = itertools.count(1)
+    with open(mounts[0] / "file", mode) as local, mmap.mmap(local.fileno(), 0, prot=mmap.PROT_READ) as mapping, \
+            open(mounts[1] / "file", "r+b") as remote, \
+            repeat_in_process(lambda: os.pwrite(remote.fileno(), COUNTER.pack(next(values)), 0)):
+        while (content := os.pread(local.fileno(), COUNTER.size, 0)) < COUNTER.pack(200):
+            assert mapping[:] >= content
+
+
+def test_mapping_of_a_changing_file_is_not_stale_while_its_gateway_is_paused(shots_cluster):
+    local_path, remote_path = (shots_cluster.mount("shots", "--gateway", f"gateway-{index}").path / "file"
+                               for index in range(2))
+    remote_path.write_bytes(COUNTER.pack(0))
+    values = itertools.count(1)
+    with open(local_path, "rb") as local, mmap.mmap(local.fileno(), 0, prot=mmap.PROT_READ) as mapping, \
+            open(remote_path, "r+b") as remote:
+        def is_round_stale():
+            content = COUNTER.pack(next(values))
+            os.pwrite(remote.fileno(), content, 0)
+            is_stale = mapping[:] != content
+            time.sleep(0.02)
+            return is_stale
+
+        for _ in range(10):
+            is_round_stale()
+        with pause_nodes(shots_cluster, ["gateway-0"]):
+            # A writer stops waiting for a host that is starved.
+            assert sum(is_round_stale() for _ in range(60)) <= 4
