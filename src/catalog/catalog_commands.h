@@ -195,6 +195,9 @@ struct FinishAttemptCommand {
   using Format = LogEntryFormat;
   AttemptId attempt;
   std::vector<Version> snapshots;  // In the order of PendingPublish::sources.
+
+  static constexpr size_t kBaseFieldCount = 2;
+  Term leader_term;  // For ChannelRecord::history. Feature version 4.
 };
 
 // Activates the release and all those before it.

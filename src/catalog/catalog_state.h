@@ -76,6 +76,11 @@ struct ChannelRecord {
   uint32_t retention_count = 5;
   std::map<ReleaseNumber, ReleaseRecord> releases;
 
+  static constexpr size_t kBaseFieldCount = 6;
+  // Feature version 4.
+  std::map<ReleaseNumber, WallTime> history;  // As in ChannelState.
+  Term history_term;                          // Of the leader that has added the last entry.
+
   ReleaseNumber GetCurrentNumber() const {
     return last_activated_number > last_deleted_number ? last_activated_number : ReleaseNumber();
   }

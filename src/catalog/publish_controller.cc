@@ -112,7 +112,11 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
   Result<std::vector<Version>> snapshots;
   if (hold_status.ok()) snapshots = co_await cut.TakeSnapshots();
   co_await cut.EndDrains();
-  if (snapshots.ok()) co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots)};
+  if (snapshots.ok()) {
+    const bool has_history = replica_.state().topology.HasFeatureVersion(kFeatureVersion4);
+    co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots),
+                                   has_history ? replica_.group().GetLeaderTerm() : Term()};
+  }
   const Status status = hold_status.ok() ? snapshots.status() : hold_status;
   if (hold_status.code == ErrorCode::kInterrupted ||
       (hold_status.ok() && ShouldRetry(status, publish, runtime.Now() - start_time))) {

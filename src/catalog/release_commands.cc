@@ -17,6 +17,7 @@ constexpr size_t kMaxReleasesPerChannel = 1024;
 constexpr size_t kMaxPendingPublishes = 256;
 constexpr size_t kMaxSnapshotCleanups = 4096;
 constexpr size_t kMaxHoldsPerRelease = 256;
+constexpr size_t kMaxHistoryLength = 64;
 constexpr uint32_t kMaxRetentionCount = 256;
 constexpr Duration kMaxUnfinishedFileTimeout = 1h;
 
@@ -144,6 +145,18 @@ bool HasUnfinishedPublish(const CatalogState& state, const std::string& name) {
          std::ranges::any_of(state.pending_publishes, [&](const auto& entry) { return entry.second.channel == name; });
 }
 
+// A restore implies an election. A clock that has stepped back also adds an entry, so that no release precedes its own.
+void RecordHistory(ChannelRecord& channel, const Release& release, Term leader_term) {
+  auto& history = channel.history;
+  if (history.empty() ? !leader_term
+                      : leader_term == channel.history_term && release.creation_time >= history.rbegin()->second) {
+    return;
+  }
+  history[release.number] = release.creation_time;
+  channel.history_term = leader_term;
+  if (history.size() > kMaxHistoryLength) history.erase(history.begin());
+}
+
 auto FindAttempt(CatalogState& state, AttemptId attempt) {
   return std::ranges::find(state.pending_publishes, attempt, [](const auto& entry) { return entry.second.attempt; });
 }
@@ -217,6 +230,7 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) 
     const VolumeInfo& volume = publish.sources[index].volume;
     release.volumes.push_back({volume.name, {volume.id, command.snapshots[index]}});
   }
+  RecordHistory(channel, release, command.leader_term);
   channel.releases[channel.last_number] = {.release = std::move(release),
                                            .attempt = command.attempt,
                                            .publisher = publish.publisher,

@@ -28,6 +28,7 @@ ChannelState GetChannelState(const CatalogState& state, const std::string& name)
   const auto found = state.channels.find(name);
   if (found == state.channels.end()) return {name};
   ChannelState channel{name, found->second.version, found->second.GetCurrentNumber()};
+  channel.history = found->second.history;
   for (const auto& [number, record] : found->second.releases) {
     if (record.state == ReleaseState::kStaging) continue;
     channel.active_releases.push_back(number);

@@ -10,6 +10,7 @@
 #include "cli/pid_file.h"
 #include "cli/service.h"
 #include "cli/state_directory.h"
+#include "client/fallback_directory.h"
 #include "fuse/supervisor/mount_supervisor.h"
 #include "fuse/supervisor/supervisor_link.h"
 #include "node/config_fields.h"
@@ -69,6 +70,7 @@ class ClientRunner {
     // A full disk must not end a mount that is in use.
     if (supervisor == nullptr || !supervisor->is_resuming()) ROWAN_RETURN_IF_ERROR(pid_file);
     ROWAN_ASSIGN_OR_RETURN(const auto connection, CreateConnection(config_, state_directory_, service_.target_path));
+    FallbackDirectory fallback_directory(*connection->runtime, state_directory_, GetFallbackDirectoryPath());
     ServerPoolOptions options{.kind = service_.server_kind,
                               .preferred_server = arguments_.preferred_server,
                               .allows_failover = !arguments_.refuses_failover,
@@ -76,7 +78,8 @@ class ClientRunner {
                               .uses_leases = !arguments_.refuses_leases,
                               .cache_bytes = arguments_.cache_size.bytes,
                               .hypervisor_clock = hypervisor_clock,
-                              .direct_path = {.is_enabled = !arguments_.refuses_direct_path}};
+                              .direct_path = {.is_enabled = !arguments_.refuses_direct_path},
+                              .fallback_directory = &fallback_directory};
     if (supervisor != nullptr) options.retained_memory = &supervisor->retained_memory();
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(std::move(options)));
     SetLogLevel(LogLevel::kInfo);

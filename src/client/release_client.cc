@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "client/client_leases.h"
+#include "client/fallback_directory.h"
 #include "client/state_file.h"
 #include "rpc/schema/site.h"
 #include "runtime/batcher.h"
@@ -40,10 +41,25 @@ struct FloorRecord {
   std::map<FloorKey, ReleaseIdentity> identities;  // From feature version 4 on.
 };
 
+void MergeFloors(const FloorRecord& source, FloorRecord& target) {
+  for (const auto& [key, floor] : source.floors) target.floors[key] = std::max(target.floors[key], floor);
+  for (const auto& [key, identity] : source.identities) {
+    ReleaseIdentity& merged = target.identities[key];
+    if (std::tie(identity.is_lost, identity.number) > std::tie(merged.is_lost, merged.number)) merged = identity;
+  }
+}
+
 std::optional<WallTime> FindCreationTime(const ChannelState& state, ReleaseNumber number) {
   const size_t index = std::ranges::find(state.active_releases, number) - state.active_releases.begin();
   if (index >= std::min(state.active_releases.size(), state.creation_times.size())) return std::nullopt;
   return state.creation_times[index];
+}
+
+// Whether the cluster of `state` has given the number of `identity` to another release.
+bool IsNumberReused(const ChannelState& state, const ReleaseIdentity& identity) {
+  if (const auto time = FindCreationTime(state, identity.number)) return *time != identity.creation_time;
+  const auto next = state.history.upper_bound(identity.number);
+  return next != state.history.begin() && identity.creation_time < std::prev(next)->second;
 }
 
 bool ContainsRelease(const std::vector<ReleaseNumber>& releases, ReleaseNumber number) {
@@ -178,6 +194,13 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
 
   Task<> LoadFloor() {
     record_ = co_await floor_file_.Load<FloorRecord>();
+    if (FallbackDirectory* const fallback = pool_.options().fallback_directory) {
+      if (record_.floors.empty()) {
+        co_await fallback->Discard(options_.state_path);
+      } else {
+        MergeFloors(fallback->Load<FloorRecord>(options_.state_path), record_);
+      }
+    }
     floor_ = record_.floors[floor_key_];
   }
 
@@ -194,15 +217,14 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     NotifyObserver();
   }
 
-  // A restored cluster reaches the floor again, but with other releases. The refusal is saved, because its evidence
-  // ends when that release is retired.
+  // A restored cluster reaches the floor again, but with other releases. The refusal is saved, because the catalog
+  // keeps its evidence only for a while.
   Task<Status> CheckHistory(const ChannelState& state) {
     const auto found = record_.identities.find(floor_key_);
     if (found == record_.identities.end()) co_return {};
     ReleaseIdentity& identity = found->second;
     if (!identity.is_lost) {
-      const std::optional<WallTime> creation_time = FindCreationTime(state, identity.number);
-      if (!creation_time || *creation_time == identity.creation_time) co_return {};
+      if (!IsNumberReused(state, identity)) co_return {};
       identity.is_lost = true;
       co_await floor_file_.Save(record_);
     }
@@ -296,8 +318,10 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
 
   FloorRecord record_;
   ReleaseNumber floor_;  // Saved in `floor_file_`.
-  StateFile floor_file_{
-      pool_.runtime(), options_.state_path, {pool_.options().retained_memory, RecordKind::kReleaseFloor}};
+  StateFile floor_file_{pool_.runtime(),
+                        options_.state_path,
+                        {pool_.options().retained_memory, RecordKind::kReleaseFloor},
+                        pool_.options().fallback_directory};
 
   ClientLeases leases_{pool_, VolumeId()};
   // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.

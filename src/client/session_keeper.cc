@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "client/fallback_directory.h"
 
 namespace rowan {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration kResolutionRetryDelay = 50ms;
 constexpr Duration kCloseTimeout = 3s;
 constexpr size_t kMaxConcurrentReclaimCount = 64;
-// A client that is killed forgets what it has seen in at most this time, and so accepts a backup from that period.
+// After a crash of its host, a client has forgotten what it saw in at most this time.
 constexpr Duration kMinFloorSaveInterval = 1s;
 
 struct SavedState {
@@ -33,6 +34,39 @@ SessionKeeper::SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientO
   if (!reader_.view().snapshot) reader_.SetBarrier(this);
 }
 
+SessionKeeper::~SessionKeeper() {
+  reader_.SetBarrier(nullptr);
+  reader_.SetFloorCopy(nullptr);
+}
+
+FallbackDirectory* SessionKeeper::FindFallbackDirectory() const {
+  return options_.state_path.empty() || reader_.view().snapshot ? nullptr : pool_.options().fallback_directory;
+}
+
+// An empty state directory accepts a restored cluster, so the copies count only beside a saved state.
+Task<> SessionKeeper::LoadFloorCopies(bool has_saved_state) {
+  FallbackDirectory* const fallback = FindFallbackDirectory();
+  if (fallback == nullptr) co_return;
+  const std::string key = fallback->GetKey(options_.state_path);
+  if (!has_saved_state) {
+    VolatileFloor::Discard(key);
+    co_return co_await fallback->Discard(options_.state_path);
+  }
+  reader_.RaiseFloor(VolatileFloor::Load(key, volume_.id));
+  if (const auto saved = fallback->Load<SavedState>(options_.state_path); saved.volume == volume_.id) {
+    reader_.RaiseFloor(saved.floor);
+  }
+}
+
+void SessionKeeper::CreateVolatileFloor() {
+  const FallbackDirectory* const fallback = FindFallbackDirectory();
+  if (fallback == nullptr) return;
+  auto created = VolatileFloor::Create(fallback->GetKey(options_.state_path), volume_.id, reader_.floor());
+  if (!created.ok()) return LogWarning("the floor is saved only once per second: {}", created.status());
+  volatile_floor_ = *std::move(created);
+  reader_.SetFloorCopy(&volatile_floor_->value());
+}
+
 Task<Status> SessionKeeper::Start() {
   SavedState saved = options_.state_path.empty() ? SavedState() : co_await state_file_.Load<SavedState>();
   if (saved.volume != volume_.id) saved = {};
@@ -41,8 +75,10 @@ Task<Status> SessionKeeper::Start() {
     StateFile detached_file(pool_.runtime(), options_.state_path + kDetachedFloorSuffix);
     const auto detached = co_await detached_file.Load<SavedState>();
     if (detached.volume == volume_.id) reader_.RaiseFloor(detached.floor);
+    co_await LoadFloorCopies(saved.volume == volume_.id || detached.volume == volume_.id);
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
+  CreateVolatileFloor();
   tasks_.Spawn(RunRenewals(/*is_resumed=*/false));
   tasks_.Spawn(RunFloorSaver());
   co_return {};
@@ -52,6 +88,9 @@ void SessionKeeper::Resume(RetainedRecord record) {
   auto state = record.Load<RetainedState>();
   record_ = std::move(record);
   reader_.RaiseFloor(state.floor);
+  if (const FallbackDirectory* const fallback = FindFallbackDirectory()) {
+    reader_.RaiseFloor(VolatileFloor::Load(fallback->GetKey(options_.state_path), volume_.id));
+  }
   expired_sessions_ = std::move(state.expired_sessions);
   // A predecessor of release 0.3 leaves none. The shard then compares `expired_sessions_`.
   first_opening_version_ = state.first_opening_version;
@@ -69,6 +108,7 @@ void SessionKeeper::Resume(RetainedRecord record) {
   }
   has_write_back_state_ |= state.has_write_back_state;
   RetainState();
+  CreateVolatileFloor();
   tasks_.Spawn(RunRenewals(/*is_resumed=*/true));
   tasks_.Spawn(RunFloorSaver());
 }
@@ -173,6 +213,7 @@ Task<Status> SessionKeeper::Close() {
   const Result<MutationResult> result =
       co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, session->Mutate(CloseSession{}));
   co_await SaveState(session->id());
+  if (volatile_floor_ && state_file_.is_durable()) volatile_floor_->Remove();
   co_return result.code() == ErrorCode::kSessionExpired ? Status{} : result.status();
 }
 

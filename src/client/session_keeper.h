@@ -4,6 +4,7 @@
 
 #include "client/session.h"
 #include "client/state_file.h"
+#include "client/volatile_floor.h"
 #include "client/volume_client.h"
 
 namespace rowan {
@@ -25,7 +26,7 @@ struct RetainedState {
 class SessionKeeper final : private ReadBarrier {
  public:
   SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientOptions options, VolumeInfo volume);
-  ~SessionKeeper() override { reader_.SetBarrier(nullptr); }
+  ~SessionKeeper() override;
 
   // Call one of these two first. `record` has a RetainedState.
   Task<Status> Start();
@@ -56,6 +57,10 @@ class SessionKeeper final : private ReadBarrier {
   }
   Task<Status> WaitForResolution() override;
   Task<> ResolveMutations(std::shared_ptr<Session> session, Future<Status> result);
+  // Null if the floor has no copies outside the state directory.
+  FallbackDirectory* FindFallbackDirectory() const;
+  Task<> LoadFloorCopies(bool has_saved_state);
+  void CreateVolatileFloor();
   Task<> RunFloorSaver();
   std::vector<InodeId> ListLockedInodes() const;
   Task<> ReclaimLocks(Session& successor, SessionId expired_session);
@@ -70,7 +75,8 @@ class SessionKeeper final : private ReadBarrier {
   ViewReader& reader_;
   const VolumeClientOptions options_;
   const VolumeInfo volume_;
-  StateFile state_file_{pool_.runtime(), options_.state_path};
+  StateFile state_file_{pool_.runtime(), options_.state_path, {}, FindFallbackDirectory()};
+  std::unique_ptr<VolatileFloor> volatile_floor_;
   RetainedRecord record_{retained_memory(), RecordKind::kVolumeClient};
   MutationJournal journal_;
   // Null after Close. Mutations in flight keep an expired session's object alive.

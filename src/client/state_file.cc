@@ -1,6 +1,7 @@
 #include "client/state_file.h"
 
 #include "base/log.h"
+#include "client/fallback_directory.h"
 #include "runtime/record_file.h"
 
 namespace rowan {
@@ -31,6 +32,7 @@ Task<> StateFile::SaveBytes(std::string bytes) {
   while (durable_sequence_ < sequence && !is_disk_failing_) {
     if (!co_await WaitUntil(runtime_, write_ended_, deadline)) is_disk_failing_ = durable_sequence_ < sequence;
   }
+  if (durable_sequence_ < sequence && fallback_ != nullptr) co_await fallback_->SaveBytes(path_, newest_bytes_);
 }
 
 Task<Status> StateFile::WriteCopies(std::string bytes) {

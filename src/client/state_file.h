@@ -17,11 +17,14 @@ inline constexpr char kBackupSuffix[] = ".backup";
 // has a '+'.
 inline constexpr char kDetachedFloorSuffix[] = "+detached";
 
+class FallbackDirectory;
+
 class StateFile {
  public:
+  // While the disk fails or stalls, values go to `fallback` too, if it is set. Load does not read it.
   // `path` is on `runtime.disk()`. `record` has a third copy, with which a successor does not depend on the disk.
-  StateFile(Runtime& runtime, std::string path, RetainedRecord record = {})
-      : runtime_(runtime), path_(std::move(path)), record_(std::move(record)) {}
+  StateFile(Runtime& runtime, std::string path, RetainedRecord record = {}, FallbackDirectory* fallback = nullptr)
+      : runtime_(runtime), path_(std::move(path)), record_(std::move(record)), fallback_(fallback) {}
 
   // The last saved value, or T() if there is none or it is unreadable.
   template <typename T>
@@ -37,6 +40,7 @@ class StateFile {
   Task<> Save(const T& value) {
     return SaveBytes(EncodeToString(value));
   }
+  bool is_durable() const { return durable_sequence_ == newest_sequence_; }
 
  private:
   std::string GetBackupPath() const { return path_ + kBackupSuffix; }
@@ -48,6 +52,7 @@ class StateFile {
   Runtime& runtime_;
   const std::string path_;
   RetainedRecord record_;
+  FallbackDirectory* const fallback_;
   std::string newest_bytes_;
   uint64_t newest_sequence_ = 0;
   uint64_t durable_sequence_ = 0;

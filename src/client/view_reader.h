@@ -2,6 +2,7 @@
 // by destroying its task.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "client/client_leases.h"
@@ -110,8 +111,11 @@ class ViewReader {
   void RaiseFloor(Version version) {
     if (view_.snapshot || version <= floor_) return;
     floor_ = version;
+    if (floor_copy_ != nullptr) floor_copy_->store(version.value(), std::memory_order_relaxed);
     floor_raised_.NotifyAll();
   }
+  // `copy` gets every later floor before any answer at that version is returned. It may be null.
+  void SetFloorCopy(std::atomic<uint64_t>* copy) { floor_copy_ = copy; }
   WaitQueue& floor_raised() { return floor_raised_; }
   OwnCommits& own_commits() { return own_commits_; }
 
@@ -135,6 +139,7 @@ class ViewReader {
   ServerPool& pool_;
   View view_;
   Version floor_;
+  std::atomic<uint64_t>* floor_copy_ = nullptr;
   WaitQueue floor_raised_;
   OwnCommits own_commits_;
   ReadBarrier* barrier_ = nullptr;

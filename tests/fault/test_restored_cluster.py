@@ -2,9 +2,11 @@
 
 import errno
 import os
+import re
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import nbd
 import pytest
@@ -28,6 +30,58 @@ def restore_cluster(cluster):
     shutil.rmtree(cluster.directory / "nodes")
     (cluster.root / "backup").rename(cluster.directory / "nodes")
     cluster.start()
+
+
+def refuses_restored_cluster(client):
+    try:
+        client.start()
+    except CommandError as error:
+        if "floor" in str(error) or "restored from a backup" in str(error):
+            return True
+        raise
+    return False
+
+
+def back_up_running_cluster(cluster):
+    """Takes a crash-consistent copy for `restore_cluster`."""
+    for name in cluster.list_nodes():
+        cluster.pause_node(name)
+    try:
+        # cp fails if a node renames a file before the signal has stopped it.
+        command = ["cp", "-aT", "--sparse=always", cluster.directory / "nodes", cluster.root / "backup"]
+        wait_until(lambda: subprocess.run(command).returncode == 0, "the nodes are copied")
+    finally:
+        for name in cluster.list_nodes():
+            cluster.resume_node(name)
+
+
+def kill_nbd_server_before_it_saves_its_floor(cluster):
+    """Returns the server, whose last write the backup lacks, and the shared memory that has its floor."""
+    cluster.run("volume", "create", "disk", "--block", "1M")
+    server = cluster.serve_nbd("disk", "--io-timeout", 5)
+    connection = nbd.NBD()
+    connection.connect_uri(server.uri)
+    state_file = server.state_directory / "volume-disk"
+    initial_state = state_file.read_bytes()
+    connection.pwrite(b"old", 0)
+    wait_until(lambda: state_file.read_bytes() != initial_state, "the floor has been saved")
+    memory_paths = re.findall(r"/dev/shm/rowan-floor\S+", Path(f"/proc/{server.get_pid()}/maps").read_text())
+    # The next save follows after 1 s.
+    back_up_running_cluster(cluster)
+    connection.pwrite(b"new", 0)
+    server.stop(signal.SIGKILL)
+    return server, [Path(path) for path in memory_paths]
+
+
+def test_killed_nbd_server_refuses_a_backup_of_its_last_second(cluster):
+    server, memory_paths = kill_nbd_server_before_it_saves_its_floor(cluster)
+    restore_cluster(cluster)
+    assert refuses_restored_cluster(server)
+    for path in server.state_directory.glob("volume-disk*"):
+        path.unlink()
+    assert not refuses_restored_cluster(server)
+    server.stop()
+    assert memory_paths and not any(path.exists() for path in memory_paths)
 
 
 def test_killed_nbd_server_keeps_its_floor(cluster):
@@ -93,3 +147,38 @@ def test_restored_cluster_stays_refused_after_more_commits(cluster):
     cluster.clients[0].stop(signal.SIGKILL)
     with pytest.raises(OSError):
         os.close(log_descriptor)
+
+
+def test_release_mount_refuses_restored_cluster_that_has_retired_its_floor(cluster, tmp_path):
+    def publish_version(text):
+        (tmp_path / "version").write_text(text)
+        cluster.run("import", "--ignore-times", tmp_path / "version", "assets:version")
+        cluster.run("release", "publish", "assets")
+
+    def list_release_numbers():
+        return [entry["release"] for entry in cluster.run_json("release", "list", "assets")]
+
+    cluster.run("node", "add", "site")
+    cluster.run("volume", "create", "assets")
+    # The backup precedes the channel: a new catalog leader retires no release of an existing channel for 60 s.
+    back_up_cluster(cluster)
+    publish_version("lost")
+    client = cluster.mount_release("assets")
+    (client.path / "current/assets/version").read_text()
+    client.stop()
+    restore_cluster(cluster)
+    publish_version("one")
+    later_client = cluster.mount_release("assets")
+    assert os.readlink(later_client.path / "current") == "releases/1"
+    later_client.stop()
+    cluster.run("release", "retain", "assets", 1)
+    publish_version("two")
+    wait_until(lambda: 1 not in list_release_numbers(), "release 1 is retired", 120)
+    assert refuses_restored_cluster(client)
+
+    # Without a restore, neither a retirement nor an election causes a refusal.
+    cluster.stop()
+    cluster.start()
+    publish_version("three")
+    later_client.start()
+    assert (later_client.path / "current/assets/version").read_text() == "three"

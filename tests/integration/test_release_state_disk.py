@@ -5,14 +5,16 @@ import errno
 import fcntl
 import os
 import random
+import shutil
+import signal
 import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Client, wait_until
-from mount_support import MIB
+from harness import Client, stop_process, wait_until
+from mount_support import MIB, expect_errno
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -91,9 +93,57 @@ def test_release_mount_outlasts_its_state_disk(fuse, state_disk, create_cluster,
         wait_until(lambda: floor_path.read_bytes() != old_floor, "the new floor is saved")
 
 
-@pytest.mark.xfail(reason="KB19: `current` advances although the floor cannot be saved, so a reboot forgets it",
+def test_release_floor_outlasts_a_failed_state_disk(fuse, state_disk, create_cluster, tmp_path, monkeypatch, request):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    cluster.run("volume", "create", "assets")
+    cluster.run("release", "publish", "assets")
+    cluster.stop()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory / "nodes", cluster.root / "backup"], check=True)
+    cluster.start()
+    root = cluster.root / "assets"
+    root.mkdir()
+    arguments = ["release", "mount", "assets", root, "--io-timeout", 5]
+    client = Client(root, state_disk / "state", cluster.config, arguments, is_mount=True)
+    client.start()
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", "--quiet", root]))
+    assert os.readlink(root / "current") == "releases/1"
+    pids = [client.get_pid(), client.find_supervisor_pid()]
+    saved_files = {path: path.read_bytes() for path in client.state_directory.glob("channel-assets*")}
+    with fail_disk(state_disk):
+        cluster.run("release", "publish", "assets")
+        assert os.readlink(root / "current") == "releases/2"
+    subprocess.run(["umount", root], check=True)
+    for pid in reversed(pids):
+        stop_process(pid, signal.SIGKILL)
+
+    # The disk returns with what it had before its failure.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", state_disk], check=True)
+    request.addfinalizer(lambda: (client.stop(), subprocess.run(["umount", "--lazy", state_disk], check=True)))
+    client.state_directory.mkdir()
+    for path, content in saved_files.items():
+        path.write_bytes(content)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "nodes")
+    (cluster.root / "backup").rename(cluster.directory / "nodes")
+    cluster.start()
+    client.start()
+    with expect_errno(errno.EIO):
+        os.readlink(root / "current")
+
+    client.stop()
+    for path in saved_files:
+        path.unlink()
+    for _ in range(2):
+        client.start()
+        assert os.readlink(root / "current") == "releases/1"
+        client.stop()
+
+
+@pytest.mark.xfail(reason="KB19: `current` advances although no disk can save the floor, so a reboot forgets it",
                    raises=AssertionError)
-def test_release_that_was_read_is_in_the_durable_floor(fuse, state_disk, create_cluster, request):
+def test_release_that_was_read_is_in_the_durable_floor(fuse, state_disk, create_cluster, monkeypatch, request):
+    monkeypatch.setenv("XDG_STATE_HOME", str(state_disk / "home"))
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
     cluster.run("volume", "create", "assets")
     cluster.run("release", "publish", "assets")

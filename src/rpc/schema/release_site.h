@@ -93,6 +93,9 @@ struct ChannelState {
   // Of `active_releases`; empty from a server of release 0.3. They tell apart the releases that get one number when a
   // cluster is restored from a backup.
   std::vector<WallTime> creation_times;
+  // The first release of each of the last leaders, with its creation time, which no release up to the next entry
+  // precedes. It does the same for retired releases.
+  std::map<ReleaseNumber, WallTime> history;
 };
 
 // Records `host_reports`, then makes a fresh read (I11) of `channels`, which it returns in the same order. A site
