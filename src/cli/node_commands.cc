@@ -268,7 +268,7 @@ struct RemoveArguments {
   void Declare(Command& command) {
     command.AddParameter("NAME", name, "The node; a running store must be drained first");
     command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
-    command.AddFlag("--force", is_forced, "Remove a lost store although it may have the only copies of objects");
+    command.AddFlag("--force", is_forced, "Remove a lost store or gateway although saved data may depend on it");
   }
 };
 
@@ -315,10 +315,29 @@ Status CheckObjectsAreReadable(AdminClient& admin, const ClusterStatus& status, 
   return {};
 }
 
+// A shard without a leader may need the gateway's witness record to notice an old disk (I15).
+Status WaitUntilShardsHaveLeaders(AdminClient& admin, const NodeInfo& gateway) {
+  PosixRuntime& runtime = admin.runtime();
+  for (const TimePoint deadline = runtime.Now() + 5s;; runtime.Run(runtime.Sleep(200ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
+                           admin.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+    const auto leaderless = std::ranges::find_if(
+        status.groups, [](const GroupOverview& group) { return group.info.has_started && !group.status.leader; });
+    if (leaderless == status.groups.end()) return {};
+    if (runtime.Now() < deadline) continue;
+    return MakeError(
+        ErrorCode::kBusy,
+        "shard {} has no leader, and only {} may know of its last writes; start the meta servers of cell {}, "
+        "or pass --force, which loses those writes if one of them has an old disk",
+        leaderless->info.id, gateway.name, leaderless->info.cell);
+  }
+}
+
 // The catalog also checks the dependencies, unless it runs version 0.3. A running meta server then leaves its groups
 // before it stops, so that they tolerate a failure throughout.
 Status PrepareRemoval(AdminClient& admin, const NodeInfo& node, bool is_forced) {
   WaitUntilSuccessorIsKnown(admin, node);
+  if (node.kind == NodeKind::kGateway && !is_forced) return WaitUntilShardsHaveLeaders(admin, node);
   if (node.kind != NodeKind::kMeta && node.kind != NodeKind::kStore) return {};
   const bool is_meta = node.kind == NodeKind::kMeta;
   if (!is_meta) ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(admin, node));

@@ -455,7 +455,9 @@ WaitQueue& ClusterView::topology_changed() { return state_->topology_changed; }
 bool ClusterView::is_topology_confirmed() const { return state_->is_topology_confirmed; }
 NodeReport ClusterView::CreateReport() const { return state_->CreateReport(); }
 void ClusterView::SetHttpAddress(Address address) { state_->http_address = std::move(address); }
-bool ClusterView::HasCatalogContact() const { return state_->runtime.Now() < state_->topology_expiry_time; }
+bool ClusterView::HasCatalogContact(Duration margin) const {
+  return state_->runtime.Now() + margin < state_->topology_expiry_time;
+}
 LoadMeter& ClusterView::load_meter() { return state_->load_meter; }
 ClientThrottle& ClusterView::client_throttle() { return *state_->client_throttle; }
 const GatewayLoads& ClusterView::gateway_loads() const { return state_->gateway_loads; }

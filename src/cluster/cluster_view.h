@@ -68,8 +68,8 @@ class ClusterView {
   NodeReport CreateReport() const;
   // Sets NodeReport::http_address.
   void SetHttpAddress(Address address);
-  // True if a heartbeat has succeeded within the last 2 s.
-  bool HasCatalogContact() const;
+  // True if a heartbeat has succeeded within the last 2 s, less `margin`.
+  bool HasCatalogContact(Duration margin = {}) const;
   // Of this loop, and the sum over all loops.
   LoadMeter& load_meter();
   Task<LoadReport> CollectLoad();

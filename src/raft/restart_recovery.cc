@@ -94,7 +94,7 @@ std::string RestartRecovery::DescribeWait() const {
   if (!floor_ && !is_founding_ && HasWitnessMajority() && !witnesses_->silent_gateway_name.empty()) {
     return fmt::format(
         "restarted and may have lost entries that only a missing meta server or {0} knows of; start one of them, or if "
-        "both are lost, run `rowan node remove {0}`",
+        "both are lost, run `rowan node remove {0} --force`",
         witnesses_->silent_gateway_name);
   }
   if (!floor_) {
