@@ -35,11 +35,14 @@ Status RefuseAbandonedSequences(LiveVolume& volume, Cached<Session>& session, co
 // Whether an exclusive session has fenced the expired sessions that `operation` continues.
 bool ContinuesFencedSession(const VolumeHeader& header, const OpenSession& operation) {
   if (operation.first_opening_version) return operation.first_opening_version < header.first_writer_version;
-  // A host of an earlier release sends only ids, which increase within one shard.
+  // A host of an earlier release sends only the last ids, which increase within one shard. Unless they prove that it
+  // began after the fence, it counts as fenced.
   const SessionId fence = header.first_writer_session;
-  return std::ranges::any_of(operation.continued_sessions, [&](SessionId id) {
-    return id < fence && id.value() >> kShardCounterBits == fence.value() >> kShardCounterBits;
-  });
+  if (!fence) return false;
+  return operation.continued_sessions.size() == kMaxContinuedSessions ||
+         std::ranges::any_of(operation.continued_sessions, [&](SessionId id) {
+           return id < fence || id.value() >> kShardCounterBits != fence.value() >> kShardCounterBits;
+         });
 }
 
 }  // namespace

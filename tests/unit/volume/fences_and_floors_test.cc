@@ -33,6 +33,24 @@ TEST(FenceTest, SessionOfAnEarlierReleaseInheritsTheFenceOfItsPredecessor) {
   EXPECT_EQ(WriteBlock(shard, continue_session(later_session)), ErrorCode::kOk);
 }
 
+TEST(FenceTest, SessionOfAnEarlierReleaseIsFencedUnlessItsIdsProveOtherwise) {
+  TestShard shard({}, {.block_size_bytes = kMiB});
+  const auto write_as_successor = [&](std::vector<SessionId> expired) {
+    return WriteBlock(shard,
+                      shard.Mutate(OpenSession{.is_writer = true, .continued_sessions = std::move(expired)})->session);
+  };
+  const SessionId session_of_another_shard = shard.session + (uint64_t{1} << 62);
+  EXPECT_EQ(write_as_successor({session_of_another_shard}), ErrorCode::kOk);
+  Mutation opening = shard.MakeMutation(OpenSession{.is_writer = true, .is_exclusive = true});
+  opening.floor = shard.GetVersion();
+  const SessionId fence = shard.Commit(opening)->session;
+  ASSERT_TRUE(shard.Mutate(CloseSession(), fence).ok());
+  EXPECT_EQ(write_as_successor({session_of_another_shard}), ErrorCode::kReadOnly);
+  std::vector<SessionId> last_sessions;
+  while (last_sessions.size() < kMaxContinuedSessions) last_sessions.push_back(fence + 100 + last_sessions.size());
+  EXPECT_EQ(write_as_successor(last_sessions), ErrorCode::kReadOnly);
+}
+
 TEST(FenceTest, FileVolumeHasNoExclusiveWriter) {
   TestShard shard;
   EXPECT_EQ(shard.Mutate(OpenSession{.is_writer = true, .is_exclusive = true}).code(), ErrorCode::kInvalidArgument);
