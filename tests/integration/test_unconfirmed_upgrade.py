@@ -78,3 +78,14 @@ def test_running_mount_discards_what_was_cached_from_unverified_site_maps(create
         confirm_upgrade(cluster)
         cluster.run("release", "publish", "frames")
         assert not any(path.exists() for path in paths)
+
+
+def test_cell_that_has_never_started_does_not_prevent_the_confirmation(create_cluster):
+    with start_archived_cluster(create_cluster, "format-2") as cluster:
+        path = cluster.root / "cell.toml"
+        # Nothing listens on these ports.
+        path.write_text("".join(f'[[nodes]]\nname = "wrong-{port}"\nrole = "meta"\ncell = 1\n'
+                                f'failure_domain = "{port}"\naddress = "127.0.0.1:{port}"\n' for port in (1, 2, 3)))
+        cluster.run("node", "add", "--topology", path)
+        wait_until(lambda: cluster.run("cluster", "upgrade", check=False).returncode == 0, "the upgrade succeeds", 20)
+        assert "Removed wrong-1, wrong-2, wrong-3." in cluster.run("node", "remove", "wrong-1").stdout
