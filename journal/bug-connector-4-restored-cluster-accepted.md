@@ -12,3 +12,6 @@
 - **Cost:** Versions have 16 digits after an election, and so up to 7 more bytes in a record. One more validation after
   a change of gateway. It begins with feature version 4.
 - **Test:** `test_restored_cluster_stays_refused_after_more_commits`, `VersionsThatARestoreHasLostAreNeverAccepted`.
+- **Open:** A client that stays stopped for 256 later gaps accepts the cluster. Refusing every floor below the oldest gap
+  would also refuse each workstation that has not mounted the volume for that long, and keeping all gaps would let the header
+  grow without bound. `test_client_refuses_a_restored_cluster_after_many_changes_of_leader` is the expected failure.

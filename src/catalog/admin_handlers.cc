@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "catalog/audit_log.h"
 #include "catalog/cluster_status.h"
+#include "catalog/name_reuse.h"
 #include "catalog/publish_policy.h"
 #include "catalog/publisher_rights.h"
 #include "cluster/clock_poll.h"
@@ -15,6 +16,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kVolumeCreationTimeout = 5s;
+constexpr Duration kShardCallTimeout = 1500ms;
 
 // The log entry for each request.
 auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodesCommand>(request); }
@@ -39,6 +41,22 @@ auto MakeCommand(const PublishReleaseRequest& request) {
                                request.allows_unfinished_snapshots};
 }
 
+// For RequestOrder: a client, a channel, or a volume or node. Empty for a request that undoes no other.
+template <typename Request>
+std::string GetSubject(const Request& request) {
+  if constexpr (requires { request.grant; }) {
+    return fmt::format("client {:?}", request.grant.client_name);
+  } else if constexpr (requires { request.client_name; }) {
+    return fmt::format("client {:?}", request.client_name);
+  } else if constexpr (requires { request.channel; }) {
+    return fmt::format("channel {:?}", request.channel);
+  } else if constexpr (requires { request.name; }) {
+    return fmt::format("{:?}", request.name);
+  } else {
+    return {};
+  }
+}
+
 template <typename Request>
 void LogRequest(const std::string& caller_name, const Request& request, const Status& result) {
   LogInfo("audit: {:?} requested: {}; result: {}", caller_name, DescribeRequest(request), result);
@@ -61,6 +79,10 @@ Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, R
   if constexpr (std::is_same_v<Request, DeleteVolumeRequest>) {
     time = co_await GetDeletionTime(replica_.context(), kCatalogGroup);
     if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion4)) request.volume = VolumeId();
+  }
+  if (const std::string subject = GetSubject(request);
+      !subject.empty() && !replica_.state().requests.outcomes.contains(request.request_id)) {
+    ROWAN_CO_RETURN_IF_ERROR(request_order_.Admit(subject, request.request_id, replica_.runtime().Now()));
   }
   const LogIndex topology_version = replica_.state().topology.version;
   const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name, time);
@@ -91,8 +113,10 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity&
     if (found == state.volumes.end()) co_return MakeError(ErrorCode::kStale, "volume {:?} was deleted", request.name);
     if (found->second.phase != VolumePhase::kCreating) co_return found->second.info;
   } while (co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline) && replica_.CheckLeadership().ok());
-  co_return MakeError(ErrorCode::kOutcomeUnknown, "volume {:?} will be created once its shard is available",
-                      request.name);
+  co_return MakeError(
+      ErrorCode::kOutcomeUnknown, "volume {:?} will be created once its shard is available{}", request.name,
+      ListDeletionsToRecord(replica_.state(), request.name).empty() ? ""
+                                                                    : ", and that of the deleted volume of that name");
 }
 
 template <typename Request>
@@ -135,6 +159,20 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& p
   }
   request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
   ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Task<Result<VolumeInfo>> AdminHandlers::HandleRestoreVolume(const PeerIdentity& peer, RestoreVolumeRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (!replica_.state().requests.outcomes.contains(request.request_id)) {
+    for (const RecordVolumeDeletionRequest& deletion : ListDeletionsToRecord(replica_.state(), request)) {
+      const Result<Empty> result =
+          co_await replica_.context().cluster.GetGroupClient(deletion.group).Call(deletion, kShardCallTimeout);
+      if (result.ok() || result.code() == ErrorCode::kStale) continue;
+      co_return MakeError(ErrorCode::kUnavailable, "shard {} must first record the deletion of volume {}: {}",
+                          deletion.group, deletion.volume, result.status());
+    }
+  }
   co_return co_await HandleVolumeMutation(peer, std::move(request));
 }
 
@@ -304,7 +342,7 @@ void AdminHandlers::RegisterHandlers() {
                   SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleCreateVolume);
   server.Register(this, &AdminHandlers::HandleSetRedundancy);
-  server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
+  server.Register(this, &AdminHandlers::HandleRestoreVolume);
   server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
     return CollectClusterStatus(replica_, monitor_, request);
   });

@@ -7,6 +7,7 @@
 #include "catalog/publish_controller.h"
 #include "catalog/retirement_controller.h"
 #include "catalog/staging_controller.h"
+#include "rpc/request_order.h"
 #include "rpc/schema/delegation.h"
 
 namespace rowan {
@@ -36,6 +37,7 @@ class AdminHandlers {
   template <typename Request>
   Task<Result<Empty>> RecordRefusal(const PeerIdentity& peer, Request request, Status refusal);
   Task<Result<VolumeInfo>> HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request);
+  Task<Result<VolumeInfo>> HandleRestoreVolume(const PeerIdentity& peer, RestoreVolumeRequest request);
   Task<Result<VolumeInfo>> HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request);
   // Whether `redundancy` may be logged.
   Status CheckRedundancy(Redundancy redundancy) const;
@@ -65,6 +67,7 @@ class AdminHandlers {
   PublishController& publishes_;
   StagingController& staging_;
   RetirementController& retirement_;
+  RequestOrder request_order_;
   // Each publish is resolved against a state that includes the previous one.
   Semaphore publish_mutex_{1};
   // Likewise each drain or removal.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "catalog/keyed_tasks.h"
+#include "catalog/name_reuse.h"
 #include "catalog/snapshot_cut.h"
 #include "cluster/clock_poll.h"
 #include "rpc/schema/volume_move.h"
@@ -44,6 +45,9 @@ Task<> DeleteUntilAbsent(CatalogReplica& replica, Request request) {
 }
 
 Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
+  for (const RecordVolumeDeletionRequest& deletion : ListDeletionsToRecord(replica.state(), record.info.name)) {
+    co_await DeleteUntilAbsent(replica, deletion);
+  }
   const VolumeCreation& creation = record.creation;
   const Status status = co_await CallUntilAnswered(
       replica,

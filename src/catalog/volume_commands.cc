@@ -156,6 +156,8 @@ Status ApplyCommand(ApplyContext& context, const RestoreVolumeCommand& command) 
   record.info.name = name;
   record.phase = VolumePhase::kActive;
   record.deletion_time = {};
+  if (context.state.topology.HasFeatureVersion(kFeatureVersion4))
+    record.info.last_deletion_index = record.deletion_index;
   context.state.volume_names[name] = record.info.id;
   context.outcome.volume = record.info.id;
   context.topology_change = {.removed_deleted_volumes = {record.info.id}};

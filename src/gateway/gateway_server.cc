@@ -7,6 +7,7 @@
 #include "gateway/session_balancer.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/granted_volumes.h"
+#include "rpc/schema/volume_name.h"
 #include "store_client/shared_block_cache.h"
 
 namespace rowan {
@@ -39,14 +40,34 @@ struct GatewayServer::State {
     co_return volumes;
   }
 
-  Task<Result<VolumeInfo>> HandleDescribeVolume(const PeerIdentity& peer, DescribeVolumeRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(request.volume));
+  Task<Result<VolumeInfo>> FindGrantedVolume(const PeerIdentity& peer, VolumeId id) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(id));
     ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, Access::kRead));
     co_return volume;
   }
 
+  Task<Result<VolumeInfo>> HandleDescribeVolume(const PeerIdentity& peer, DescribeVolumeRequest request) {
+    constexpr Duration kShardTimeout = 1500ms;  // A server must answer within 2 s (I8).
+    ClusterView& cluster = context.cluster;
+    ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await FindGrantedVolume(peer, request.volume));
+    // A deletion waits for this gateway for as long as the contact lasts, which must include the kernel's timeout.
+    if (cluster.HasCatalogContact(kVolumeNameTimeout) || !cluster.topology().HasFeatureVersion(kFeatureVersion4)) {
+      co_return volume;
+    }
+    const Result<LogIndex> deletion_index =
+        co_await cluster.GetGroupClient(volume.group)
+            .Call(GetVolumeDeletionIndexRequest{volume.group, volume.id}, kShardTimeout);
+    if (deletion_index.code() == ErrorCode::kVolumeMoved) cluster.ForgetVolume(volume.id);
+    ROWAN_CO_RETURN_IF_ERROR(deletion_index);
+    if (*deletion_index > volume.last_deletion_index) {
+      co_return MakeError(ErrorCode::kStale, "volume {} is no longer named {:?}", volume.id, volume.name);
+    }
+    volume.is_name_uncacheable = true;
+    co_return volume;
+  }
+
   Task<Result<std::optional<Endpoint>>> HandleChooseGateway(const PeerIdentity& peer, ChooseGatewayRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await HandleDescribeVolume(peer, {request.volume}));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await FindGrantedVolume(peer, request.volume));
     co_return balancer.ChooseGateway(volume.group, request);
   }
 

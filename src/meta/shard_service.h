@@ -12,6 +12,7 @@
 #include "meta/space_reclaimer.h"
 #include "meta/volume_drains.h"
 #include "meta/volume_mover.h"
+#include "meta/volume_name_service.h"
 
 namespace rowan {
 
@@ -101,6 +102,7 @@ class ShardService {
   ShardOptions options_;
   PayloadClient payload_;
   Shard shard_;
+  VolumeNameService volume_name_service_{context_.rpc_server, shard_};
   MapCheckService map_check_service_{context_, shard_};
   std::unique_ptr<Leadership> leadership_;
   TaskGroup tasks_;

@@ -33,6 +33,9 @@ Task<> VolumeMover::RunMove(MoveShardVolumeRequest request) {
 
 Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
   ++context_.runtime.metrics().GetValue("shard_move_attempts_total");
+  if (shard_.state().migrations().IsPrepared(request.volume)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw}));
+  }
   ReceiveVolumeRequest page{request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
   ArrivalState state = ArrivalState::kClearing;
   while (state == ArrivalState::kClearing) {
@@ -44,6 +47,9 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
       // The target has superseded all earlier attempts, and only the last page of this one activates it.
       std::ignore = co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw});
       co_return status;
+    }
+    if (shard_.state().migrations().IsPrepared(request.volume)) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kCommit}));
     }
     ++page.page_number;
     page.changes.clear();
@@ -57,6 +63,9 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
   ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   // A target of an earlier release cannot check its copy.
   bool needs_verification = context_.cluster.topology().HasFeatureVersion(kFeatureVersion4);
+  const MigrationStep freeze_step = context_.cluster.topology().HasFeatureVersion(kFeatureVersion4)
+                                        ? MigrationStep::kPrepare
+                                        : MigrationStep::kFreeze;
   shard_.state().migrations().BeginExport(page.volume);
   const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
   const auto read_page = [this](ShardState& state) -> Result<ExportPage> {
@@ -83,7 +92,7 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
         continue;
       }
       ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; },
-                                                          ProposeMigrationStep({page.volume, MigrationStep::kFreeze})));
+                                                          ProposeMigrationStep({page.volume, freeze_step})));
       is_frozen = true;
     }
   }

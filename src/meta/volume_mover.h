@@ -1,6 +1,6 @@
 // The source leader's side of a volume move (rpc/schema/volume_move.h), one volume at a time. Its progress is soft
-// state: a new leader starts the copy again, and lets a frozen volume serve once the target has confirmed that no
-// earlier attempt has activated it, or still can.
+// state: a new leader starts the copy again. It lets a frozen volume serve at once if the move was not committed, and
+// otherwise once the target has confirmed that no earlier attempt has activated it, or still can.
 #pragma once
 
 #include "cluster/cluster_view.h"

@@ -27,8 +27,6 @@ constexpr Duration kIdentityErrorDuration = 10s;
 constexpr Duration kDrainCheckInterval = 100ms;
 // A handshake takes about as much CPU time as the transfer of this many bytes.
 constexpr size_t kBytesBeforeBulkConnection = kMiB;
-// Bounds how late a request with a strict deadline can arrive after its sender has been killed.
-constexpr Duration kMaxStrictDelay = 2s;
 // TCP, TLS and the Hello.
 constexpr int kRoundTripsPerHandshake = 3;
 // Enough for a ping that TCP has to retransmit.

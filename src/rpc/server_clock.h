@@ -13,6 +13,9 @@
 
 namespace rowan {
 
+// Bounds how late a request with a strict deadline can arrive after its sender has been killed.
+inline constexpr Duration kMaxStrictDelay = 2s;
+
 // The value of FrameHeader::time for `time`: milliseconds modulo 2^32.
 inline uint32_t ConvertToFrameTime(TimePoint time) { return static_cast<uint32_t>((time - TimePoint()) / 1ms); }
 

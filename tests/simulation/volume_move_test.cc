@@ -1,4 +1,5 @@
 #include "rpc/schema/catalog.h"
+#include "rpc/schema/volume_name.h"
 #include "simulation/scenario.h"
 
 namespace rowan {
@@ -87,6 +88,40 @@ TEST_P(VolumeMoveTest, VolumeMovesAwayAndBackUnderLoadAndFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, VolumeMoveTest, testing::Range<uint64_t>(0, 40));
+
+using FailedMoveTest = ScenarioTest;
+
+TEST_F(FailedMoveTest, VolumeServesAfterTheLossOfTheTargetAndOfTheSourceLeader) {
+  StartCluster({.cell_count = 2});
+  const Topology topology = *Run(cluster_->CallCatalog(GetTopologyRequest{}));
+  ASSERT_EQ(topology.groups.at(volume_.group).cell, 0);
+  const GroupId target = cluster_->shard_ids().back();
+  SimulatedClient& writer = MountVolume();
+  SimulatedClient& holder = MountVolume();
+  const InodeId file = CreateWrittenFile(writer, "frame");
+  for (int count = 0; count < 10; ++count, cluster_->RunFor(100ms)) ASSERT_THAT(Read(holder, file), IsOkAndHolds(1));
+  const std::string source_leader = cluster_->FindLeader(volume_.group);
+
+  // The freeze waits for the lease of the paused host, and the target fails meanwhile.
+  GetHost("client-1").Pause(/*freezes_clock=*/false);
+  ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = kVolumeName, .target = target})), IsOk());
+  cluster_->RunFor(300ms);
+  std::vector<std::string> target_names;
+  for (const GroupMember& member : topology.groups.at(target).members) {
+    GetHost(target_names.emplace_back(topology.nodes.at(member.node).name)).Kill();
+  }
+  cluster_->RunFor(1500ms);
+  GetHost("client-1").Resume();
+  ASSERT_EQ(Run(cluster_->CallShard(GetVolumeDeletionIndexRequest{volume_.group, volume_.id})).code(),
+            ErrorCode::kVolumeMoved);
+  GetHost(source_leader).Kill();
+  ASSERT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());
+
+  for (const std::string& name : target_names) cluster_->StartNode(name);
+  ASSERT_TRUE(cluster_->WaitUntil(
+      [&] { return Run(cluster_->CallCatalog(LookUpVolumeRequest{volume_.id}))->group == target; }));
+  EXPECT_THAT(Read(holder, file), IsOkAndHolds(2));
+}
 
 }  // namespace
 }  // namespace rowan

@@ -150,6 +150,10 @@ MutationJournal* RoutingFileSystem::FindMutationJournal(fuse_ino_t node) {
 
 FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use) {
   VolumeTable::Volume* const volume = FindVolume(node);
+  if (volume != nullptr && use != Use::kHandleChange && volume_list_.TakeFailedLookup(request, volume->state.id)) {
+    fuse_reply_err(request, EIO);
+    return nullptr;
+  }
   const bool is_detached = volume != nullptr && !volume->attachment.file_system;
   if (is_detached && (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != kRootInode)) {
     connection_.StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,

@@ -9,6 +9,8 @@ namespace {
 // Path walks renew the root's attributes too, so they must ask the catalog rarely, and wait for it only briefly.
 constexpr Duration kRootAttributeTimeout = 30s;
 constexpr Duration kRefreshTimeout = 100ms;
+// Some calls, such as an `open` with O_PATH, send no request after their lookup.
+constexpr Duration kFailedLookupLifetime = 5s;
 
 bool MeansAbsence(ErrorCode code) {
   return code == ErrorCode::kNotFound || code == ErrorCode::kStale || code == ErrorCode::kPermissionDenied;
@@ -42,6 +44,8 @@ Task<Result<VolumeInfo>> VolumeListFileSystem::FindVolume(std::string name) {
     if (!info.ok() || info->name == name) {
       co_return info;
     }
+    // Lookup must not fall back to this volume if the catalog does not answer.
+    known_names_.erase(name);
   }
   co_return co_await pool_.Call(FindVolumeRequest{std::move(name)});
 }
@@ -54,7 +58,7 @@ auto VolumeListFileSystem::ResolveName(std::string name) -> Task<Result<KnownNam
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeTable::Volume* volume, volumes_.AddVolume(info));
   const fuse_ino_t node = volume->GetNodeMap().GetNode(kRootInode);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
-  co_return KnownName{node, attributes};
+  co_return KnownName{node, attributes, !info.is_name_uncacheable};
 }
 
 Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*directory*/, std::string name) {
@@ -84,9 +88,30 @@ Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*direc
   if (known == known_names_.end()) {
     co_return resolved.status();
   }
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  // All callers outside the mount's PID namespace have the id 0.
+  std::erase_if(failed_lookups_, [&](const FailedLookup& lookup) {
+    return (thread_id != 0 && lookup.thread_id == thread_id) || lookup.expiry_time <= runtime().Now();
+  });
+  if (!resolved.ok()) {
+    failed_lookups_.push_back(
+        {thread_id, volumes_.GetVolume(known->second.node).state.id, runtime().Now() + kFailedLookupLifetime});
+  }
   fuse_entry_param entry = MakeEntry(known->second.attributes, known->second.node, 0);
-  entry.entry_timeout = resolved.ok() ? ConvertToSeconds(std::max(expiry_time - runtime().Now(), Duration::zero())) : 0;
+  if (resolved.ok() && resolved->is_cacheable) {
+    entry.entry_timeout = ConvertToSeconds(std::max(expiry_time - runtime().Now(), Duration::zero()));
+  }
   co_return ReplyEntry(request, entry);
+}
+
+bool VolumeListFileSystem::TakeFailedLookup(fuse_req_t request, VolumeId volume) {
+  const auto found = std::ranges::find_if(failed_lookups_, [&](const FailedLookup& lookup) {
+    return lookup.thread_id == fuse_req_ctx(request)->pid && lookup.volume == volume &&
+           runtime().Now() < lookup.expiry_time;
+  });
+  if (found == failed_lookups_.end()) return false;
+  failed_lookups_.erase(found);
+  return true;
 }
 
 Task<Status> VolumeListFileSystem::FetchVolumes() {

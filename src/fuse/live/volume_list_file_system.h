@@ -13,10 +13,21 @@ class VolumeListFileSystem final : public FileSystem {
  public:
   VolumeListFileSystem(FuseConnection& connection, ServerPool& pool, VolumeTable& volumes);
 
+  // Whether the last lookup of the thread of `request` led to `volume` by a name that no server had confirmed. The
+  // request must then fail, even if the outage has just ended. Returns true once for each such lookup.
+  bool TakeFailedLookup(fuse_req_t request, VolumeId volume);
+
  private:
+  struct FailedLookup {
+    pid_t thread_id = 0;
+    VolumeId volume;
+    TimePoint expiry_time;
+  };
+
   struct KnownName {
     fuse_ino_t node = 0;
     Attributes attributes;
+    bool is_cacheable = false;
   };
 
   Result<InodeLocation> LocateInode(fuse_ino_t node) override;
@@ -39,6 +50,7 @@ class VolumeListFileSystem final : public FileSystem {
   VolumeTable& volumes_;
   Attributes root_attributes_;
   absl::flat_hash_map<std::string, KnownName> known_names_;
+  std::vector<FailedLookup> failed_lookups_;
   // Fetched when a listing starts or the root's attributes have expired, and sorted by cookie.
   std::vector<VolumeInfo> listed_volumes_;
   uint64_t listing_sequence_ = 0;  // Of the fetch of `listed_volumes_`.

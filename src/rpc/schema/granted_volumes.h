@@ -17,7 +17,8 @@ struct ListGrantedVolumesRequest {
   using Response = std::vector<VolumeInfo>;
 };
 
-// From the gateway's cache, which a deletion clears. kStale if the volume was deleted.
+// From the gateway's cache, which a deletion clears. kStale if the volume was deleted, or if the gateway has missed a
+// change of its name.
 struct DescribeVolumeRequest {
   static constexpr Method kMethod{561, "DescribeVolume", Role::kClient};
   using Response = VolumeInfo;

@@ -118,6 +118,9 @@ struct VolumeInfo {
 
   static constexpr size_t kBaseFieldCount = 5;
   Redundancy redundancy = Redundancy::kCopies;
+  LogIndex last_deletion_index;  // Of a restored volume (volume_name.h). Feature version 4.
+  // Only a gateway's DescribeVolume sets it: the name may be reused at any time, so the kernel must not cache it.
+  bool is_name_uncacheable = false;
 };
 
 struct FilledEpoch {

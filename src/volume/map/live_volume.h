@@ -61,6 +61,7 @@ struct VolumeHeader {
   AuditState audit;
   VersionHistory version_history;  // Feature version 4.
   SessionId first_writer_session;  // The one that was opened at `first_writer_version`. Feature version 4.
+  LogIndex last_deletion_index;    // As in rpc/schema/volume_name.h. Feature version 4.
 };
 
 struct LiveVolume {

@@ -20,6 +20,10 @@ struct ShardHeader {
   VolumeId last_reclaimed_volume;
   std::set<VolumeId> frozen_volumes;
   RequestHistory<std::string> requests;  // Each outcome is an encoded Result.
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // The frozen volumes between MigrationStep::kPrepare and kCommit. Feature version 4.
+  std::set<VolumeId> prepared_volumes;
 };
 
 struct LiveShard {

@@ -162,6 +162,14 @@ struct ReceiveVolumeCommand {
   bool is_last = false;
 };
 
+struct RecordVolumeDeletionCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  LogIndex deletion_index;
+};
+
 // The leader proposes the others by itself.
 
 // Fences a silent attachment, if `generation` is still the node's current one.
@@ -238,6 +246,9 @@ enum class MigrationStep : uint8_t {
   kFreeze,  // The volume stops serving here, and keeps its records.
   kThaw,    // A frozen volume serves again.
   kFinish,  // A frozen volume's records are deleted, but not its objects.
+  // From feature version 4 on, these two replace kFreeze. No activation is sent between them.
+  kPrepare,  // As kFreeze, but any leader may thaw the volume without asking the target.
+  kCommit,   // The target may be activated from now on.
 };
 
 struct AdvanceMigration {
@@ -264,7 +275,8 @@ using ShardOperation =
                  PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
                  SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
                  AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
-                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand>;
+                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
+                 RecordVolumeDeletionCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

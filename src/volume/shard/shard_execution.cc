@@ -39,6 +39,7 @@ class CommandExecutor {
   Empty Execute(const ExpireAttachment& command);
   Result<Empty> Execute(const CreateShardVolumeCommand& command);
   Empty Execute(const DeleteShardVolumeCommand& command);
+  Result<Empty> Execute(const RecordVolumeDeletionCommand& command);
   Result<Empty> Execute(const ResizeShardVolumeCommand& command);
   Result<Empty> Execute(const SetUserQuotaCommand& command);
   Result<Empty> Execute(const HoldVolumeCommand& command);
@@ -187,6 +188,12 @@ Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
   shard_.store.Put(Key(Table::kDeletedVolumes, id), {});
   if (shard_.StopServing(id)) shard_.BeginRecordDeletion(id);
   return {};
+}
+
+Result<Empty> CommandExecutor::Execute(const RecordVolumeDeletionCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  volume->header.last_deletion_index = std::max(volume->header.last_deletion_index, command.deletion_index);
+  return Empty();
 }
 
 Result<Empty> CommandExecutor::Execute(const SetUserQuotaCommand& command) {

@@ -21,6 +21,8 @@ bool ShardMigrations::IsMovePending(VolumeId id, LogIndex move_id) {
   return shard_.header.frozen_volumes.contains(id) && shard_.ReadVolumeHeader(id).last_move_id < move_id;
 }
 
+bool ShardMigrations::IsPrepared(VolumeId id) { return shard_.header.prepared_volumes.contains(id); }
+
 void ShardMigrations::BeginExport(VolumeId id) { shard_.exporter.emplace(shard_.store, id); }
 
 void ShardMigrations::EndExport() { shard_.exporter.reset(); }
@@ -34,8 +36,11 @@ ExportPage ShardMigrations::ReadExportPage() {
 
 Empty ShardMigrations::Execute(const AdvanceMigration& command) {
   const VolumeId id = command.volume;
-  if (command.step == MigrationStep::kFreeze) {
+  shard_.header.prepared_volumes.erase(id);
+  if (command.step == MigrationStep::kCommit) return {};
+  if (command.step == MigrationStep::kFreeze || command.step == MigrationStep::kPrepare) {
     if (!shard_.StopServing(id)) return {};
+    if (command.step == MigrationStep::kPrepare) shard_.header.prepared_volumes.insert(id);
     shard_.header.frozen_volumes.insert(id);
     shard_.store.Put(Key(Table::kMovedVolumes, id), {});
   } else if (shard_.header.frozen_volumes.erase(id) > 0) {

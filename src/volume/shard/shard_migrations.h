@@ -23,6 +23,8 @@ class ShardMigrations {
 
   // Returns false once the move `move_id` has taken the volume `id` away from this shard.
   bool IsMovePending(VolumeId id, LogIndex move_id);
+  // Whether the volume `id` is frozen, but its target cannot have been activated.
+  bool IsPrepared(VolumeId id);
 
   // The source's leader copies one volume at a time, with ReadExportPage between the other two. The progress of that
   // copy is no part of the replicated state.

@@ -137,7 +137,8 @@ Result<VolumeSummary> ShardQueries::GetVolumeSummary(VolumeId id) {
                        volume->header.deleted_snapshot_count > 0,
                        volume->header.last_move_id,
                        volume->header.map.objects.stored_bytes,
-                       volume->header.map.objects.referenced_bytes};
+                       volume->header.map.objects.referenced_bytes,
+                       volume->header.last_deletion_index};
 }
 
 Result<AuditPage> ShardQueries::ListAuditRecords(const ListAuditRecordsRequest& request) {

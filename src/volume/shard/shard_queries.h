@@ -30,6 +30,7 @@ struct VolumeSummary {
   // Of its objects. Shared extents count once for each reference.
   uint64_t stored_bytes = 0;
   uint64_t referenced_bytes = 0;
+  LogIndex last_deletion_index;
 };
 
 // A write lease or a lock delegation.
