@@ -135,6 +135,18 @@ bool EndsAllReadLeases(const Request& request) {
   return std::is_same_v<Request, ResizeShardVolumeRequest> || std::is_same_v<Request, DeleteShardVolumeRequest>;
 }
 
+// For RequestOrder: a node's fence, a snapshot, or else the settings of a volume.
+template <typename Request>
+std::string GetSubject(const Request& request) {
+  if constexpr (requires { request.node; }) {
+    return fmt::format("node {}", request.node);
+  } else if constexpr (requires { request.name; }) {
+    return fmt::format("snapshot {:?} of volume {}", request.name, request.volume);
+  } else {
+    return fmt::format("volume {}", request.volume);
+  }
+}
+
 Task<Result<GarbageReport>> CompactAndCollect(Runtime& runtime, CollectGarbageRequest request,
                                               ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
                                               GarbageCollector& collector) {
@@ -315,6 +327,9 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
     if constexpr (requires { request.attempt; }) is_ordered = static_cast<bool>(request.attempt);
     if (!request.request_id && !is_ordered) {
       co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
+    }
+    if (request.request_id && !shard_.state().queries().HasOutcome(request.request_id)) {
+      ROWAN_CO_RETURN_IF_ERROR(request_order_.Admit(GetSubject(request), request.request_id, context_.runtime.Now()));
     }
   }
   const std::string caller = GetLoggedCaller(peer, request);

@@ -13,6 +13,7 @@
 #include "meta/volume_drains.h"
 #include "meta/volume_mover.h"
 #include "meta/volume_name_service.h"
+#include "rpc/request_order.h"
 
 namespace rowan {
 
@@ -99,6 +100,7 @@ class ShardService {
   Task<Result<bool>> HandleReclaimSpace(const PeerIdentity& peer, ReclaimSpaceRequest request);
 
   NodeContext context_;
+  RequestOrder request_order_;
   ShardOptions options_;
   PayloadClient payload_;
   Shard shard_;
