@@ -19,19 +19,35 @@ def clusters(create_cluster):
     return primary, standby
 
 
+def list_data_directories(cluster):
+    return {name: cluster.get_node_directory(name) / "data" for name in cluster.list_nodes("store")}
+
+
+def damage_after_backup(cluster):
+    """Destroys the data that contains MARKER, so that restore_stores can bring it back."""
+    cluster.run("fsck")
+    cluster.stop()
+    for name, directory in list_data_directories(cluster).items():
+        shutil.copytree(directory, cluster.root / name)
+    cluster.start()
+    damage_file(cluster, MARKER)
+
+
+def restore_stores(cluster):
+    cluster.stop()
+    for name, directory in list_data_directories(cluster).items():
+        shutil.rmtree(directory)
+        shutil.copytree(cluster.root / name, directory)
+    cluster.start()
+
+
 def test_mirror_omits_a_lost_file_until_its_data_returns(clusters):
     primary, standby = clusters
     import_file(primary, "assets:scene", b"old")
     run_mirror(primary, standby)
     content = os.urandom(2 * MIB) + MARKER + os.urandom(MIB)
     import_file(primary, "assets:scene", content)
-    primary.run("fsck")
-    primary.stop()
-    data_directories = {name: primary.get_node_directory(name) / "data" for name in primary.list_nodes("store")}
-    for name, directory in data_directories.items():
-        shutil.copytree(directory, primary.root / name)
-    primary.start()
-    damage_file(primary, MARKER)
+    damage_after_backup(primary)
     primary.run("import", primary.config, "assets:intact")
 
     assert "`rowan fsck assets`" in get_error(primary, "mirror", "assets", "--to", standby.config)
@@ -41,14 +57,30 @@ def test_mirror_omits_a_lost_file_until_its_data_returns(clusters):
     [(snapshot, _)] = list_snapshots(standby)
     assert export_file(standby, f"assets@{snapshot}:scene") == b"old"
 
-    primary.stop()
-    for name, directory in data_directories.items():
-        shutil.rmtree(directory)
-        shutil.copytree(primary.root / name, directory)
-    primary.start()
+    restore_stores(primary)
     run_mirror(primary, standby)
     assert export_file(standby, "assets:scene") == content
+    assert standby.run_json("volume", "unfinished", "assets") == []
     standby.run("fsck")
+
+
+def test_omitted_file_gets_its_data_after_a_failover_and_a_switch_back(clusters, fuse):
+    primary, standby = clusters
+    content = MARKER + os.urandom(100_000)
+    import_file(primary, "assets:scene", content)
+    damage_after_backup(primary)
+    get_error(primary, "mirror", "assets", "--to", standby.config)
+    standby.run("volume", "promote", "assets")
+    restore_stores(primary)
+    standby.run("mirror", "assets", "--to", primary.config, "--resync")
+    standby.run("volume", "demote", "assets")
+    standby.run("mirror", "assets", "--to", primary.config)
+    primary.run("volume", "promote", "assets")
+    primary.run("mirror", "assets", "--to", standby.config, "--resync")
+    (primary.mount("assets").path / "scene").chmod(0o444)
+    run_mirror(primary, standby)
+    assert export_file(standby, "assets:scene") == content
+    assert standby.run_json("volume", "unfinished", "assets") == []
 
 
 @pytest.mark.long_running

@@ -170,7 +170,7 @@ void UpdateLostFiles(const OperationContext& context, Mirror& mirror, const std:
     if (!IsLinked(&current) || current.lacks_data == lacks_data) continue;
     Cached<Inode>& file = LoadOrCreateInode(context, id);
     file->lacks_data = lacks_data;
-    if (lacks_data) ReplaceMarks(volume, file.value, UnfinishedFile{id, "", "mirror", UnfinishedCause::kWriteFailed});
+    UpdateLostDataMark(volume, file.value);
     volume.SaveInode(file);
   }
   std::erase_if(mirror.lost_offsets, [&](const auto& lost) { return recovered_files.contains(lost.first); });

@@ -68,6 +68,7 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
   if (!restored.removals.empty() && context.feature_version >= kFeatureVersion3) {
     header.files_with_estimated_allocation.insert(restored.id());
   }
+  if (restored.lacks_data && header.backup.mirror) header.backup.mirror->lost_offsets.try_emplace(restored.id(), 0);
   volume.SetOwner(inode.value, restored.attributes.user_id);
   const std::optional<UnfinishedFile> mark = FindSnapshotMark(volume.map, target, restored);
   // These fields describe the live volume's other tables and totals.
@@ -147,6 +148,17 @@ void KeepBlockVolumeSize(LiveVolume& volume) {
   }
 }
 
+// A mirror's `lost_offsets` has every file that lacks its data. Any other would read as zeros after its next change.
+void ReplaceMirror(LiveVolume& volume, Mirror mirror) {
+  std::optional<Mirror>& current = volume.header.backup.mirror;
+  if (current) mirror.lost_offsets = current->lost_offsets;
+  std::erase_if(mirror.lost_offsets, [&](const auto& lost) {
+    const Inode& file = volume.map.Load<Inode>(lost.first).value;
+    return !IsLinked(&file) || !file.lacks_data;
+  });
+  current = std::move(mirror);
+}
+
 Status FinishRevert(const OperationContext& context, const Revert& revert) {
   LiveVolume& volume = context.volume;
   if (volume.header.hold) {
@@ -166,7 +178,7 @@ Status FinishRevert(const OperationContext& context, const Revert& revert) {
   PublishStagedChanges(volume);
   volume.header.backup.last_revert_version = volume.header.version;
   volume.header.backup.is_demoted = revert.is_demotion;
-  if (revert.next_mirror) volume.header.backup.mirror = revert.next_mirror;
+  if (revert.next_mirror) ReplaceMirror(volume, *revert.next_mirror);
   volume.header.backup.revert.reset();
   return {};
 }

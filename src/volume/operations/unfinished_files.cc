@@ -210,6 +210,16 @@ void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<Unfinishe
   }
 }
 
+void UpdateLostDataMark(LiveVolume& volume, Inode& file) {
+  const std::string host_name = "(mirror)";  // No host has this name.
+  if (file.lacks_data) {
+    if (file.writers.empty()) ReplaceMarks(volume, file, {{file.id(), "", host_name, UnfinishedCause::kWriteFailed}});
+    return;
+  }
+  const auto mark = LoadStored<ReportedMark>(volume.store(), MakeMarkKey(volume, file.id(), kNoSession));
+  if (mark && mark->host_name == host_name) ClearAllMarks(volume, file);
+}
+
 void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
   const Key prefix = volume.MakeKey(VolumeTable::kImports);
   for (const StoredPair& row : ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), SIZE_MAX)) {

@@ -30,6 +30,9 @@ std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot,
 void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark);
 void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
 
+// Marks a mirror's `file` exactly while it lacks its data. A mark of the source stays.
+void UpdateLostDataMark(LiveVolume& volume, Inode& file);
+
 // Whether `session` has an unfinished import. Examines a bounded number of marks.
 bool IsImporting(LiveVolume& volume, SessionId session);
 // Records that the holder of the write lease on `file`, which is about to be broken, may have unsaved changes.
