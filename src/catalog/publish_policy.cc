@@ -39,7 +39,8 @@ Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request)
     if (std::ranges::count(request.sources, name, &PublishSource::volume_name) > 0) {
       return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is both published and dropped", name);
     }
-    if (expected_names.erase(name) == 0) {
+    // A command with a list may be repeated. If `name` is misspelled there, the release lacks a volume.
+    if (expected_names.erase(name) == 0 && request.sources.empty()) {
       return MakeError(ErrorCode::kNotFound, "channel {:?} has no volume {:?} to drop", request.channel, name);
     }
   }

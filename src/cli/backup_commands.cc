@@ -94,7 +94,7 @@ Result<SnapshotState> GetSnapshotState(AdminClient& admin, const std::string& re
 }
 
 // Turns the commands of a channel into shell comments if this cluster lacks one of its snapshots, because another of
-// its volumes was not mirrored, or not up to that release. Keeps --allow-unfinished only where it is needed.
+// its volumes was not mirrored, or not up to that release. Gives a publish the options that it needs here.
 Status AdaptRecoveryCommands(AdminClient& admin, std::vector<std::string>& commands) {
   std::map<std::string, std::string> missing_snapshots;  // By channel.
   for (std::string& command : commands) {
@@ -114,6 +114,10 @@ Status AdaptRecoveryCommands(AdminClient& admin, std::vector<std::string>& comma
     }
     if (!has_unfinished_files && command.ends_with(kAllowUnfinishedSuffix)) {
       command.resize(command.size() - kAllowUnfinishedSuffix.size());
+    }
+    if (words[2] == "publish") {
+      ROWAN_ASSIGN_OR_RETURN(const std::string options, FormatDropOptions(admin, channel, words));
+      command += options;
     }
     if (missing_snapshots.contains(channel)) {
       command = fmt::format("# This cluster lacks {}: {}", missing_snapshots[channel], command);

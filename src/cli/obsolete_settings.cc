@@ -101,12 +101,48 @@ Status AddQuotaRemovals(AdminClient& admin, const VolumeInfo& volume, const std:
   return {};
 }
 
+std::set<std::string> ListChannelVolumes(const ChannelOverview& channel) {
+  std::set<std::string> names;
+  if (!channel.current || channel.releases.empty()) return names;
+  for (const ReleasedVolume& volume : channel.releases.back().release.volumes) names.insert(volume.name);
+  return names;
+}
+
+// Only comments, because this cluster may have published the mirror in a channel of its own.
+Status AddChannelRemovals(AdminClient& admin, const VolumeInfo& volume,
+                          const std::vector<std::string>& recovery_commands, std::vector<std::string>& commands) {
+  const std::set<std::string> recovered_channels = ListRecoveredChannels(recovery_commands);
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
+  for (const ChannelOverview& channel : channels) {
+    const std::set<std::string> names = ListChannelVolumes(channel);
+    if (!names.contains(volume.name) || recovered_channels.contains(channel.name)) continue;
+    commands.push_back(fmt::format(
+        "# The source does not release {} in this channel: rowan release {}", volume.name,
+        names.size() == 1 ? "delete " + channel.name : fmt::format("publish {} --drop {}", channel.name, volume.name)));
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<std::string> FormatDropOptions(AdminClient& admin, const std::string& channel_name,
+                                      const std::vector<std::string>& sources) {
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
+  const auto channel = std::ranges::find(channels, channel_name, &ChannelOverview::name);
+  std::string options;
+  if (channel == channels.end()) return options;
+  for (const std::string& name : ListChannelVolumes(*channel)) {
+    const auto is_source = [&](const std::string& source) { return source.starts_with(name + "@"); };
+    if (std::ranges::none_of(sources, is_source)) options += " --drop " + name;
+  }
+  return options;
+}
 
 Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const VolumeInfo& volume,
                                                      const std::vector<std::string>& recovery_commands) {
   std::vector<std::string> commands;
   ROWAN_RETURN_IF_ERROR(AddRevocations(admin, volume, recovery_commands, commands));
+  ROWAN_RETURN_IF_ERROR(AddChannelRemovals(admin, volume, recovery_commands, commands));
   if (!volume.is_block && admin.topology().HasFeatureVersion(kFeatureVersion3)) {
     ROWAN_RETURN_IF_ERROR(AddQuotaRemovals(admin, volume, recovery_commands, commands));
   }

@@ -14,4 +14,8 @@ namespace rowan {
 Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const VolumeInfo& volume,
                                                      const std::vector<std::string>& recovery_commands);
 
+// The `--drop` options that `rowan release publish` needs here to publish only `sources`, which are VOLUME@SNAPSHOT.
+Result<std::string> FormatDropOptions(AdminClient& admin, const std::string& channel_name,
+                                      const std::vector<std::string>& sources);
+
 }  // namespace rowan

@@ -246,6 +246,27 @@ def test_switch_back_recovers_a_release_from_before_the_first_switch(clusters, f
     assert (primary.mount_release("assets").path / "current/assets/texture").read_bytes() == b"good"
 
 
+def test_switch_back_recovers_a_release_with_fewer_volumes(clusters, fuse):
+    primary, standby = clusters
+    primary.run("volume", "create", "rigs")
+    primary.run("release", "publish", "nightly", "assets", "rigs")
+    primary.run("release", "publish", "weekly", "assets")
+    run_mirror(primary, standby, "rigs")
+    switch_and_recover(primary, standby)
+    import_file(standby, "assets:texture", b"today")
+    standby.run("release", "publish", "nightly", "--drop", "rigs")
+    standby.run("release", "delete", "weekly", "--force")
+    standby.run("volume", "demote", "assets")
+    run_mirror(standby, primary)
+    comment, *commands = primary.run_json("volume", "promote", "assets")["recovery_commands"]
+    assert comment.startswith("# ") and comment.endswith("rowan release delete weekly")
+    # Each volume of a channel prints its publish.
+    for command in 2 * commands:
+        primary.run(*shlex.split(command)[1:])
+    release = primary.mount_release("nightly").path / "current"
+    assert os.listdir(release) == ["assets"] and (release / "assets/texture").read_bytes() == b"today"
+
+
 def test_switch_back_recovers_revocations_and_removed_quotas(clusters):
     primary, standby = clusters
     primary.run("release", "publish", "assets")
