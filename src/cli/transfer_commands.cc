@@ -87,7 +87,8 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
                          runtime.Run(VolumeClient::Open(*pool, {.volume_name = reference.volume_name,
                                                                 .snapshot_name = reference.snapshot_name,
                                                                 .host_name = GetHostName(),
-                                                                .is_writer = is_import})));
+                                                                .is_writer = is_import,
+                                                                .replaces_expired_session = !is_import})));
   CopyProgress progress;
   const TimePoint start_time = runtime.Now();
   ProgressLine progress_line;

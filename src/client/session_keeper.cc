@@ -262,7 +262,9 @@ Task<> SessionKeeper::ReclaimLocks(Session& successor, SessionId expired_session
 Task<Status> SessionKeeper::ReplaceSession(SessionId expired_session) {
   const Semaphore::Permit lock = co_await session_mutex_.Acquire();
   // Opening another exclusive session would take the volume back from the host that has taken it over.
-  if (session_ == nullptr || options_.is_exclusive) co_return MakeError(ErrorCode::kSessionExpired);
+  if (session_ == nullptr || options_.is_exclusive || !options_.replaces_expired_session) {
+    co_return MakeError(ErrorCode::kSessionExpired);
+  }
   if (session_->id() != expired_session) co_return {};
   LogWarning("session {} on volume {:?} has expired; opening another", expired_session, volume_.name);
   ++pool_.runtime().metrics().GetValue("client_expired_sessions_total");

@@ -24,6 +24,8 @@ struct VolumeClientOptions {
   std::string host_name;
   bool is_writer = true;
   bool is_exclusive = false;
+  // False for an import. A revert stops it through its session, which a successor would not know.
+  bool replaces_expired_session = true;
   // For a takeover: a client that continues its predecessor's session asks whether root is squashed now.
   bool refreshes_grant = false;
   // Buffers changes under write leases, and grants locks locally (write_back_cache.h). It makes streams of small writes
