@@ -136,3 +136,13 @@ def test_too_little_mapping_memory_is_refused(shots_cluster, tmp_path):
                                shots_cluster.root / "state", check=False)
     assert result.returncode != 0
     assert "1048576 bytes is below the minimum of 16 MiB" in result.stderr
+
+
+@pytest.mark.parametrize("content", [b"", b"new", b"n" * 15002], ids=["empty", "short", "within the store"])
+def test_earlier_store_does_not_extend_a_file_that_another_host_has_rewritten(mounts, content):
+    mapped_path, rewritten_path = (root / "file" for root in mounts)
+    rewritten_path.write_bytes(b"o" * 20000)
+    with mapped_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[15000:15004] = b"AAAA"
+        rewritten_path.write_bytes(content)
+    assert mapped_path.stat().st_size == rewritten_path.stat().st_size == len(content)

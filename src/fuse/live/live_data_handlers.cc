@@ -137,6 +137,7 @@ Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t off
 
 Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
   const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
+  write.keeps_size = client_.feature_version() >= kFeatureVersion4;
   Status status = co_await file.Flush();
   if (status.ok()) {
     status = co_await WriteMaskedBytes(client_, write, data, mask);

@@ -180,6 +180,8 @@ struct WriteData {
   bool removes_capabilities = false;  // Removes the xattr kCapabilityXattrName. Feature version 3.
   // If set, the write is kConflict unless the file has this size. Feature version 4.
   std::optional<uint64_t> expected_size;
+  // Omits the bytes past the end of the file, because a store to a mapping never extends it. Feature version 4.
+  bool keeps_size = false;
 
   OperationProperties GetProperties() const {
     const auto kind = removes_capabilities ? OperationTarget::kPermissions : OperationTarget::kContent;

@@ -72,9 +72,13 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
   const StoredRange& payload = operation.payload;
   ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
-  const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
-  const ByteRange range{extent.file_offset, payload.range.length};
-  if (const uint64_t size = file->value.attributes.size; operation.expected_size.value_or(size) != size) {
+  const uint64_t size = file->value.attributes.size;
+  Extent extent{operation.is_append ? size : operation.offset, payload.range};
+  if (operation.keeps_size) {
+    extent.source.length = std::min<uint64_t>(extent.source.length, size - std::min(size, extent.file_offset));
+  }
+  const ByteRange range{extent.file_offset, extent.source.length};
+  if (operation.expected_size.value_or(size) != size) {
     return MakeError(ErrorCode::kConflict, "inode {} has the size {}, not the expected_size", operation.inode, size);
   }
   if (operation.expected_extents_checksum) {
