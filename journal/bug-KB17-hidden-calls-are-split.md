@@ -7,3 +7,6 @@ last part. Only `/proc` shows that, and not for asynchronous calls or other user
 `old-kernels.md`.
 
 Test: an expected failure in `test_mount_kernel_limits.py`.
+
+In Linux 6.12, the limit is the constant `FUSE_MAX_MAX_PAGES` (`fs/fuse/fuse_i.h:39`), and `fuse_direct_io` waits for the reply to
+a synchronous part before it sends the next. So the mount cannot hold a part back to see whether another follows.

@@ -10,3 +10,7 @@ other appenders' hosts.
 
 Tests: `test_position_after_an_append_follows_another_host` in `test_mount_kernel_state.py`, and an expected failure in
 `test_mount_kernel_limits.py`.
+
+In Linux 6.12, `generic_write_checks_count` sets the position from `i_size_read` before any request (`fs/read_write.c:1777`), and
+the direct path sends no GETATTR first. The mount cannot have the call restarted either: `fuse_dev_do_write` rejects ERESTARTSYS
+(`fs/fuse/dev.c:2038`).

@@ -7,3 +7,5 @@ that `syncfs` causes is the write-back of dirty pages and inodes, and these hand
 SYNCFS on a kernel that offers it.
 
 Test: an expected failure in `test_mount_kernel_limits.py`.
+
+In Linux 6.12, the test is at `fs/fuse/inode.c:730`, and the only assignment of true at `fs/fuse/virtio_fs.c:1789`.

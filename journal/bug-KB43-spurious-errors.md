@@ -8,3 +8,5 @@ such an inode.
 Fix: Only the cases of bug-history-6, bug-mount-8 and bug-client2-2.
 
 Test: `test_path_descriptor_outlives_removal`.
+
+In Linux 6.12, `do_dentry_open` returns for `O_PATH` before it calls the file system (`fs/open.c:914`).

@@ -1,4 +1,4 @@
-# A host's caches keep the zeros of a damaged site map
+# A host's caches kept the zeros of a damaged site map
 
 **Found by** an independent model-run test of the repair of damaged maps.
 
@@ -6,10 +6,15 @@
 
 **Cause.** A cache entry is named by inode, content version and change time, none of which the repair changes.
 
-**Fix.** A mount that starts after the confirmation uses another format version of the disk cache, and so discards the earlier
-entries. A new version from the first start of 0.4 would not do: such a host can still read from a site that has not compared its
-maps. Open: a mount that keeps running, or starts before its site's comparison, keeps the zeros. That needs an epoch from the
-site that also drops the kernel's pages, which has not been built.
+**Fix.** A mount asks its sites whether they have compared their maps. If it has used one that had not, or has content from a
+process that had not asked, it then discards its disk cache, its memory and the kernel's pages. The first fix only changed the disk
+cache's format version at the next start, which left running mounts, bug-core4-1 and bug-operator4-7. Refusing reads of holes at
+the site was rejected, because a damaged map can also have old data.
 
-**Test.** `test_next_mount_discards_what_was_cached_from_unverified_site_maps`; expected to fail:
-`test_running_mount_discards_what_was_cached_from_unverified_site_maps`.
+**Cost.** Each host reads its working set once more after the confirmation, all at about the same time. One request per site
+and start.
+
+**Limits.** A mount learns of the confirmation within 10 s and polls every second, and has the wrong bytes until then. It misses a
+site that it begins to use less than a second before the end of that site's comparison. Cached names of a release stay.
+
+**Tests.** `test_unverified_site_maps.py`, `test_next_mount_discards_what_was_cached_from_unverified_site_maps`.

@@ -13,3 +13,6 @@ thread's `maps` is read once.
 
 Tests: `test_read_into_a_mapping_is_saved_although_its_pages_are_dropped` and `test_own_changes_and_stat_drop_no_pages` in
 `test_mount_kernel_state.py`.
+
+In Linux 6.12, `fuse_file_mmap` calls `invalidate_inode_pages2` for every direct handle and sends no request, and that function
+ignores references to a page. See also bug-client4-2.

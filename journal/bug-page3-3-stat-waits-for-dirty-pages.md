@@ -11,3 +11,6 @@ under a watch would be wrong, because an answer can have another host's change b
 
 Tests in `test_mount_polling.py`: `test_own_write_and_stat_keep_the_pages_of_an_existing_file`, and
 `test_stat_after_a_remote_change_saves_dirty_pages_in_few_commits`, which is expected to fail.
+
+In Linux 6.12, `fuse_launder_folio` waits for each page's reply. Saving the pages first from `FUSE_NOTIFY_RETRIEVE` was rejected by
+reading: older kernels also return a page whose read is in progress, and its undefined bytes would be stored as changes.

@@ -120,7 +120,7 @@ void DiskCache::AddEntry(const IndexRecord& record) {
 }
 
 std::vector<DiskCache::EntrySlice> DiskCache::FindEntries(const ContentKey& content, ByteRange range) const {
-  if (runtime_.Now() < read_resume_time_) return {};
+  if (is_discarding_ || runtime_.Now() < read_resume_time_) return {};
   const uint64_t end_offset = range.offset + range.length;
   std::vector<EntrySlice> slices;
   for (uint64_t offset = range.offset; offset < end_offset; offset += slices.back().range.length) {
@@ -161,6 +161,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
   if (segment == segments_.end()) co_return std::nullopt;
   const bool is_next_to_evict = segment == segments_.begin() && segments_.size() >= kSegmentCount / 2;
   const std::shared_ptr<File> file = segment->second.data;
+  const uint64_t discard_count = discard_count_;
   const Result<Buffer> data =
       co_await RunWithTimeout(runtime_, kReadTimeout, file->Read(location.position, location.length));
   if (data.code() == ErrorCode::kOutcomeUnknown) {
@@ -172,7 +173,8 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
     entries_.erase(key);
     co_return std::nullopt;
   }
-  if (is_next_to_evict) Insert(key.first, key.second, *data);
+  // DiscardEntries may have removed the segment meanwhile.
+  if (is_next_to_evict && discard_count == discard_count_) Insert(key.first, key.second, *data);
   co_return *data;
 }
 
@@ -193,6 +195,22 @@ Task<> DiskCache::Flush() {
   is_flushing_ = writer_.size() > 0;
   batch_due_.NotifyAll();
   co_await writer_.Join();
+}
+
+// A failed or stalled disk leaves `is_discarding_` set, and so turns the cache off.
+Task<Status> DiskCache::DiscardEntries() {
+  is_discarding_ = true;
+  ++discard_count_;
+  co_await Flush();
+  index_file_.reset();
+  entries_.clear();
+  for (; !segments_.empty(); segments_.erase(segments_.begin())) {
+    const Status status = co_await runtime_.disk().Remove(FormatSegmentPath(segments_.begin()->first));
+    if (!status.ok() && status.code != ErrorCode::kNotFound) co_return status;
+  }
+  format_version_ = kFormatVersion;
+  is_discarding_ = false;
+  co_return {};
 }
 
 Task<> DiskCache::RunWriter() {

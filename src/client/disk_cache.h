@@ -56,10 +56,15 @@ class DiskCache {
   // Whether Read would return `range`, unless an entry is damaged.
   bool Contains(const ContentKey& content, ByteRange range) const { return !FindEntries(content, range).empty(); }
   // False if the cache is off, or its disk has failed lately.
-  bool AcceptsInsertions() const { return capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_; }
+  bool AcceptsInsertions() const {
+    return !is_discarding_ && capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_;
+  }
   void Insert(const ContentKey& content, uint64_t offset, const BufferList& data);
   // Completes once the queued insertions are written or dropped.
   Task<> Flush();
+  bool empty() const { return entries_.empty(); }
+  // Removes all entries, once sites have verified their maps. No read finds any from the call on.
+  Task<Status> DiscardEntries();
 
  private:
   using EntryKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
@@ -128,6 +133,8 @@ class DiskCache {
   // The data of the entries that are queued or being written.
   std::map<EntryKey, BufferList> unwritten_data_;
   bool is_flushing_ = false;
+  bool is_discarding_ = false;
+  uint64_t discard_count_ = 0;
   WaitQueue batch_due_;
   TimePoint write_resume_time_ = TimePoint::min();  // After an error or a timeout.
   TimePoint read_resume_time_ = TimePoint::min();   // After a timeout.

@@ -14,6 +14,7 @@ class MapVerifier {
 
   // kUnavailable while peers must not copy these maps.
   Status CheckIsVerified() const;
+  bool is_verified() const { return is_verified_; }
 
  private:
   Task<> CompareAllMaps();

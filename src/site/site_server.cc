@@ -5,6 +5,7 @@
 #include "payload/block_checksums.h"
 #include "rpc/peer_directory.h"
 #include "rpc/schema/gateway.h"
+#include "rpc/schema/map_verification.h"
 #include "site/cache_group_table.h"
 #include "site/channel_reader.h"
 #include "site/site_storage.h"
@@ -89,8 +90,16 @@ struct SiteServer::State {
                           context.cluster.self().name);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(auto members, cache_groups.JoinGroup(peer, request, context.runtime.Now()));
-    co_return CacheGroupAssignment{std::move(members), shared.proof_signer.public_key(), cache_groups.CountMembers(),
+    if (storage.GetMaps().ok() && storage.AreMapsVerified()) uses_verified_signer = true;
+    const ProofSigner& signer = uses_verified_signer ? shared.verified_signer : shared.unverified_signer;
+    co_return CacheGroupAssignment{std::move(members), signer.public_key(), cache_groups.CountMembers(),
                                    context.cluster.topology().revoked_certificate_serials.size()};
+  }
+
+  Task<Result<bool>> HandleAreMapsVerified(const PeerIdentity&, AreMapsVerifiedRequest) {
+    ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
+    if (storage.AreMapsVerified()) uses_verified_signer = true;
+    co_return storage.AreMapsVerified();
   }
 
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity&, SyncClientLeasesRequest request) {
@@ -163,8 +172,13 @@ struct SiteServer::State {
   }};
   SiteStorage storage;
   CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
-  const SiteWorker::Shared shared{options, spare_capacity, storage_receiver.remote(), storage.view_change_count(),
-                                  std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};
+  std::atomic<bool> uses_verified_signer = false;
+  const SiteWorker::Shared shared{options,
+                                  spare_capacity,
+                                  storage_receiver.remote(),
+                                  storage.view_change_count(),
+                                  std::make_shared<SharedBlockCache>(options.payload.cache_bytes),
+                                  uses_verified_signer};
   std::optional<WorkerGroup> workers;
 };
 
@@ -188,6 +202,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleReportHost);
   server.Register(state_.get(), &State::HandleAdviseReads);
   server.Register(state_.get(), &State::HandleJoinCacheGroup);
+  server.Register(state_.get(), &State::HandleAreMapsVerified);
   server.Register(state_.get(), &State::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);

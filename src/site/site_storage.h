@@ -25,9 +25,10 @@ class SiteStorage {
   Result<VersionedAnswer> AnswerQuery(const ViewQuery& query);
   SitePayload& payload() { return *payload_; }
   ReadAdvisor& advisor() { return advisor_; }
-  // These two require that GetMaps succeeds.
+  // These three require that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
   Status CheckMapsAreVerified() const { return staging_->verifier.CheckIsVerified(); }
+  bool AreMapsVerified() const { return staging_->verifier.is_verified(); }
   // Notified when a map grows or is complete, and when an object ceases to be pending.
   WaitQueue& transfer_advanced() { return transfer_advanced_; }
 

@@ -114,7 +114,8 @@ Task<Result<ProvenPages>> SiteWorker::HandleReadProvenPages(const PeerIdentity& 
     }
   }
   RecordRead(request.GetMaxReplySize());
-  co_return co_await block_prover_.ReadPages(std::move(request));
+  BlockProver& prover = shared_.uses_verified_signer ? verified_prover_ : unverified_prover_;
+  co_return co_await prover.ReadPages(std::move(request));
 }
 
 Task<Result<std::vector<std::string>>> SiteWorker::LoadChannels(View view) {

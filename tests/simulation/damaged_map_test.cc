@@ -1,5 +1,6 @@
 // Replicas and sites that an earlier release has left without some records, through the upgrade.
 #include "meta/replica_comparer.h"
+#include "rpc/schema/cache_group.h"
 #include "rpc/schema/upgrade.h"
 #include "rpc/schema/volume_move.h"
 #include "simulation/scenario.h"
@@ -193,6 +194,19 @@ TEST_F(DamagedMapTest, SiteStagesADamagedMapAgainAfterTheUpgrade) {
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-0"), 1);
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-1"), 0);
   ExpectFileAtFirstSite(release);
+}
+
+TEST_F(DamagedMapTest, SiteChangesTheKeyOfItsProofsOnceItsMapsAreVerified) {
+  StartWithFile(kFeatureVersion3, /*site_count=*/1);
+  ASSERT_THAT(cluster_->Publish(kVolumeName), IsOk());
+  SimulatedClient& host = AddClient({.preferred_server = "site-0", .allows_failover = false});
+  ASSERT_THAT(Run(host.OpenChannel(kVolumeName)), IsOk());
+  const JoinCacheGroupRequest request{kVolumeName, "host:7900"};
+  const std::string unverified_key = Run(host.pool().Call(request))->public_key;
+  EXPECT_EQ(Run(host.pool().Call(request))->public_key, unverified_key);
+  Upgrade();
+  cluster_->RunFor(30s);
+  EXPECT_NE(Run(host.pool().Call(request))->public_key, unverified_key);
 }
 
 TEST(ReplicaRankingTest, PrefersFewerDefectsThenTheMajorityThenMoreRecords) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "client/cache_group/cache_group.h"
+#include "client/verification_watcher.h"
 #include "fuse/immutable/release_file_system.h"
 
 namespace rowan {
@@ -32,7 +33,11 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
                                 fmt::format("{}/{}", options.disk_cache.cluster_id, options.source_name));
   if (options.prefetches) file_system.EnablePrefetching(options.source_name);
   co_await file_system.RestoreState();
+  TaskGroup verification;
+  verification.Spawn(WatchMapVerification(sites, supervisor.is_resuming() || !disk_cache->empty(),
+                                          [&] { return content.DiscardCaches(file_system.DropKernelPages()); }));
   const Status status = co_await connection.Serve(file_system);
+  verification.Cancel();
   co_await disk_cache->Flush();
   co_return status;
 }
