@@ -13,8 +13,9 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB
-from test_mount_kernel_state import is_waiting_for_mount, pause_nodes
-from test_mount_page_cache import PAGE
+from test_mount_kernel_state import is_waiting_for_mount, map_beyond_end, pause_nodes
+from test_mount_overtaken_replies import store_and_flush
+from test_mount_page_cache import PAGE, append_bytes
 from test_mount_slow_callers import repeat_in_process
 
 COUNTER = struct.Struct(">Q")
@@ -99,3 +100,15 @@ def test_mapping_of_a_changing_file_is_not_stale_while_its_gateway_is_paused(sho
         with pause_nodes(shots_cluster, ["gateway-0"]):
             # A writer stops waiting for a host that is starved.
             assert sum(is_round_stale() for _ in range(60)) <= 4
+
+
+@pytest.mark.xfail(reason="page3-1: a page that is read before the refresh has data beyond the kernel's size",
+                   raises=AssertionError, strict=False)
+def test_store_to_an_append_that_a_polling_mount_has_not_seen_is_saved(shots_cluster):
+    local_path, remote_path = (shots_cluster.mount("shots", "--no-leases").path / "file" for _ in range(2))
+    remote_path.write_bytes(b"a" * 100)
+    with open(local_path, "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:
+        append_bytes(remote_path, b"b" * 1000)
+        assert mapping[500] == b"b"
+        store_and_flush(mapping)
+    assert remote_path.read_bytes()[500:505] == b"store"
