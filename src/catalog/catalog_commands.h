@@ -170,6 +170,9 @@ struct FinishVolumeMoveCommand {
   using Format = LogEntryFormat;
   VolumeId volume;
   LogIndex move_id;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  bool is_cancelled = false;  // The volume stays on its shard. Feature version 4.
 };
 
 struct BeginVolumePurgeCommand {

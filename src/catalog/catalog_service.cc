@@ -5,6 +5,7 @@
 #include "catalog/shard_controller.h"
 #include "catalog/topology_controller.h"
 #include "catalog/upgrade.h"
+#include "rpc/schema/move_space.h"
 #include "rpc/schema/store_fills.h"
 
 namespace rowan {
@@ -13,6 +14,7 @@ struct CatalogService::State {
   Task<> FollowLeadership();
   Task<> LeadTerm(Term term);
   Task<Result<StoreFills>> HandleGetStoreFills(const PeerIdentity& peer, GetStoreFillsRequest request);
+  Task<Result<GroupId>> HandleGetMoveTarget(const PeerIdentity& peer, GetMoveTargetRequest request);
 
   CatalogReplica replica;
   NodeMonitor monitor{replica};
@@ -80,6 +82,14 @@ Task<Result<StoreFills>> CatalogService::State::HandleGetStoreFills(const PeerId
   co_return fills;
 }
 
+Task<Result<GroupId>> CatalogService::State::HandleGetMoveTarget(const PeerIdentity& /*peer*/,
+                                                                 GetMoveTargetRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica.ConfirmLeadership());
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(replica.state(), request.name));
+  const GroupId target = replica.state().volumes.at(volume.id).move_target;
+  co_return target ? target : volume.group;
+}
+
 CatalogService::CatalogService(NodeContext context, CatalogOptions options)
     : state_(new State{{context, std::move(options)}}) {}
 
@@ -97,6 +107,7 @@ Task<Result<RaftGroup*>> CatalogService::Start(RaftHost& raft_host, GroupConfig 
   server.Register(&state_->retirement, &RetirementController::HandleReadChannels);
   server.Register(&state_->replica, &CatalogReplica::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleGetStoreFills);
+  server.Register(state_.get(), &State::HandleGetMoveTarget);
   state_->admin.RegisterHandlers();
   RegisterUpgradeHandler(state_->replica, state_->monitor);
   state_->tasks.Spawn(state_->FollowLeadership());

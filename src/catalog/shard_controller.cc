@@ -5,6 +5,7 @@
 #include "catalog/name_reuse.h"
 #include "catalog/snapshot_cut.h"
 #include "cluster/clock_poll.h"
+#include "rpc/schema/move_space.h"
 #include "rpc/schema/volume_move.h"
 #include "runtime/synchronization.h"
 
@@ -59,6 +60,12 @@ Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
 Task<> MoveVolume(CatalogReplica& replica, MoveShardVolumeRequest request) {
   GroupClient& source = replica.context().cluster.GetGroupClient(request.group);
   for (Result<bool> is_done; !is_done.ok() || !*is_done; is_done = co_await source.Call(request, kShardCallTimeout)) {
+    if (is_done.code() == ErrorCode::kNoSpace && is_done.status().message.ends_with(kMoveCancelledMessage)) {
+      std::ignore = co_await replica.ProposeUntilApplied(
+          FinishVolumeMoveCommand{request.volume, request.move_id, /*is_cancelled=*/true});
+      LogWarning("volume {} stays on shard {}: {}", request.volume, request.group, is_done.status());
+      co_return;
+    }
     co_await replica.runtime().Sleep(kMovePollInterval);
   }
   std::ignore = co_await replica.ProposeUntilApplied(FinishVolumeMoveCommand{request.volume, request.move_id});

@@ -191,7 +191,9 @@ Status ApplyCommand(ApplyContext& context, const FinishVolumeMoveCommand& comman
   if (record == nullptr || !record->move_target || record->move_id != command.move_id) {
     return MakeError(ErrorCode::kConflict);
   }
-  record->info.group = std::exchange(record->move_target, GroupId());
+  const GroupId target = std::exchange(record->move_target, GroupId());
+  if (command.is_cancelled) return {};
+  record->info.group = target;
   context.topology_change = {.moved_volumes = {command.volume}};
   return {};
 }

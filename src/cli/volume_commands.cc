@@ -12,6 +12,7 @@
 #include "monitor/space_json.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/granted_volumes.h"
+#include "rpc/schema/move_space.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -244,6 +245,15 @@ Status RunMove(const GlobalOptions& options, const MoveArguments& arguments) {
       PrintResult(options, ConvertToJson(volume),
                   fmt::format("Volume {} is on {}.", volume.name, arguments.shard_name));
       return {};
+    }
+    // A catalog of an earlier release does not know this request, and cancels no move.
+    if (const Result<GroupId> planned = admin->CallCatalog(GetMoveTargetRequest{arguments.name});
+        planned.ok() && *planned == volume.group) {
+      progress.Update("");
+      return MakeError(ErrorCode::kNoSpace,
+                       "the move is cancelled, and volume {:?} stays on {}: its map does not fit on the disks of {}; "
+                       "free space there, or choose another shard",
+                       volume.name, GetGroupName(volume.group), arguments.shard_name);
     }
     progress.Update(fmt::format("Copying the map of {} to {}: {:.0f} s", volume.name, arguments.shard_name,
                                 ConvertToSeconds(admin->runtime().Now() - start_time)));

@@ -2,6 +2,7 @@
 
 #include "cluster/slow_nodes.h"
 #include "rpc/packet_loss.h"
+#include "rpc/schema/move_space.h"
 #include "rpc/schema/relay.h"
 #include "runtime/disk.h"
 
@@ -24,6 +25,11 @@ Task<Status> ProbeDisk(Disk& disk) {
   co_return co_await file->Write(0, Buffer::Copy("probe\n"), Durability::kSynced);
 }
 
+Task<Result<uint64_t>> MeasureAvailableBytes(Disk& disk) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk.GetSpace());
+  co_return space.available_bytes;
+}
+
 }  // namespace
 
 NodeChecker::NodeChecker(NodeContext context)
@@ -31,6 +37,9 @@ NodeChecker::NodeChecker(NodeContext context)
   context_.rpc_server.Register(this, &NodeChecker::HandleCheck);
   context_.rpc_server.Register<ProbeRequest>(
       [](const PeerIdentity&, ProbeRequest) -> Task<Result<Empty>> { co_return Empty(); });
+  context_.rpc_server.Register<GetAvailableDiskBytesRequest>([this](const PeerIdentity&, GetAvailableDiskBytesRequest) {
+    return MeasureAvailableBytes(context_.runtime.disk());
+  });
 }
 
 std::optional<Problem> NodeChecker::FindDiskProblem() const {

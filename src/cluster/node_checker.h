@@ -12,7 +12,7 @@ namespace rowan {
 
 class NodeChecker {
  public:
-  // Registers CheckNodeRequest and ProbeRequest.
+  // Registers CheckNodeRequest, ProbeRequest and GetAvailableDiskBytesRequest.
   explicit NodeChecker(NodeContext context);
 
   // Both as in ClusterView.

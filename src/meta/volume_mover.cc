@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "meta/target_space_monitor.h"
+#include "rpc/schema/move_space.h"
 
 namespace rowan {
 namespace {
@@ -11,13 +13,25 @@ constexpr Duration kPageTimeout = 10s;
 // The volume is unavailable for this long if the target fails during the cutover.
 constexpr Duration kFrozenPageTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kFullTargetRetryDelay = 10s;
 // The volume is frozen when this few changed records remain, or when the copy has not caught up within the time.
 constexpr size_t kFreezeBacklogCount = 1024;
 constexpr Duration kMaxCatchUpDuration = 30s;
 
+uint64_t CountBytes(std::span<const RecordChange> changes) {
+  uint64_t byte_count = 0;
+  for (const auto& [key, value] : changes) byte_count += key.size() + (value ? value->size() : 0);
+  return byte_count;
+}
+
 }  // namespace
 
-bool VolumeMover::AdvanceMove(const MoveShardVolumeRequest& request) {
+Result<bool> VolumeMover::AdvanceMove(const MoveShardVolumeRequest& request) {
+  // No move brings a volume to its own source, so only a cancellation records the id here.
+  if (const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(request.volume);
+      summary.ok() && summary->last_move_id == request.move_id) {
+    return MakeError(ErrorCode::kNoSpace, "{}", kMoveCancelledMessage);
+  }
   if (!shard_.state().migrations().IsMovePending(request.volume, request.move_id)) return true;
   if (tasks_.size() == 0) tasks_.Spawn(RunMove(request));
   return false;
@@ -36,17 +50,16 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
   if (shard_.state().migrations().IsPrepared(request.volume)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw}));
   }
-  ReceiveVolumeRequest page{request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
-  ArrivalState state = ArrivalState::kClearing;
-  while (state == ArrivalState::kClearing) {
-    ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page, kPageTimeout));
-  }
+  ReceiveVolumeRequest page;
+  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page));
   if (state != ArrivalState::kActivated) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw}));
     if (const Status status = co_await CopyVolume(page); !status.ok()) {
       // The target has superseded all earlier attempts, and only the last page of this one activates it.
       std::ignore = co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw});
-      co_return status;
+      if (status.code != ErrorCode::kNoSpace) co_return status;
+      LogWarning("cancelling the move of volume {} to shard {}: {}", request.volume, request.target, status);
+      co_return co_await CancelMove(request);
     }
     if (shard_.state().migrations().IsPrepared(request.volume)) {
       ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kCommit}));
@@ -59,7 +72,30 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
   co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kFinish})).status();
 }
 
+Task<Result<ArrivalState>> VolumeMover::BeginAttempt(const MoveShardVolumeRequest& request,
+                                                     ReceiveVolumeRequest& page) {
+  page = {request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
+  ArrivalState state = ArrivalState::kClearing;
+  while (state == ArrivalState::kClearing) {
+    ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page, kPageTimeout));
+  }
+  co_return state;
+}
+
+Task<Status> VolumeMover::CancelMove(MoveShardVolumeRequest request) {
+  ReceiveVolumeRequest page;
+  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page));
+  if (state == ArrivalState::kActivated) co_return MakeError(ErrorCode::kConflict, "a later leader has completed it");
+  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion4)) {
+    co_await context_.runtime.Sleep(kFullTargetRetryDelay);
+    co_return MakeError(ErrorCode::kNoSpace, "it can be cancelled only after `rowan cluster upgrade`");
+  }
+  // This commits only in this term, so no later attempt exists that could activate the target.
+  co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kCancel, request.move_id})).status();
+}
+
 Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
+  TargetSpaceMonitor target_space(context_, page.group);
   ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   // A target of an earlier release cannot check its copy.
   bool needs_verification = context_.cluster.topology().HasFeatureVersion(kFeatureVersion4);
@@ -83,6 +119,7 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
     page.changes = std::move(exported.changes);
     is_complete = is_frozen && exported.backlog_count == 0;
     ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page, is_frozen ? kFrozenPageTimeout : kPageTimeout));
+    if (!is_frozen) ROWAN_CO_RETURN_IF_ERROR(target_space.RecordCopiedBytes(CountBytes(page.changes)));
     if (is_frozen || exported.is_scanning) continue;
     if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
     if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {

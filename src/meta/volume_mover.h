@@ -16,11 +16,16 @@ class VolumeMover {
       : context_(context), shard_(shard), leases_(leases), term_(shard.group().GetLeaderTerm()) {}
 
   // Call it on confirmed state. Starts the move unless one is running, and returns true if it is complete.
-  bool AdvanceMove(const MoveShardVolumeRequest& request);
+  // Fails only with kMoveCancelledMessage.
+  Result<bool> AdvanceMove(const MoveShardVolumeRequest& request);
 
  private:
   Task<> RunMove(MoveShardVolumeRequest request);
   Task<Status> RunAttempt(MoveShardVolumeRequest request);
+  // Begins a new attempt on the target, and waits until that has deleted the records of earlier ones.
+  Task<Result<ArrivalState>> BeginAttempt(const MoveShardVolumeRequest& request, ReceiveVolumeRequest& page);
+  // After the target has run out of space.
+  Task<Status> CancelMove(MoveShardVolumeRequest request);
   // Freezes the volume and sends all its records, but does not activate the target. `page` is then the last one sent.
   Task<Status> CopyVolume(ReceiveVolumeRequest& page);
   Task<Result<ArrivalState>> SendPage(const ReceiveVolumeRequest& page, Duration timeout);

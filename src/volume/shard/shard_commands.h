@@ -249,6 +249,8 @@ enum class MigrationStep : uint8_t {
   // From feature version 4 on, these two replace kFreeze. No activation is sent between them.
   kPrepare,  // As kFreeze, but any leader may thaw the volume without asking the target.
   kCommit,   // The target may be activated from now on.
+  // As kThaw, and the move `move_id` is no longer pending. Its target must not be activated. Feature version 4.
+  kCancel,
 };
 
 struct AdvanceMigration {
@@ -256,6 +258,9 @@ struct AdvanceMigration {
   using Response = Empty;
   VolumeId volume;
   MigrationStep step = MigrationStep::kFreeze;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  LogIndex move_id;  // Of kCancel.
 };
 
 // Each member summarizes its records at this entry (meta/replica_comparer.h). With `are_equal`, the entry records the

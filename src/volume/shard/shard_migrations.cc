@@ -36,6 +36,14 @@ ExportPage ShardMigrations::ReadExportPage() {
 
 Empty ShardMigrations::Execute(const AdvanceMigration& command) {
   const VolumeId id = command.volume;
+  if (command.step == MigrationStep::kCancel) {
+    Execute(AdvanceMigration{id, MigrationStep::kThaw});
+    if (const auto found = shard_.volumes.find(id); found != shard_.volumes.end()) {
+      found->second.header.last_move_id = std::max(found->second.header.last_move_id, command.move_id);
+      found->second.is_header_dirty = true;
+    }
+    return {};
+  }
   shard_.header.prepared_volumes.erase(id);
   if (command.step == MigrationStep::kCommit) return {};
   if (command.step == MigrationStep::kFreeze || command.step == MigrationStep::kPrepare) {

@@ -1,0 +1,56 @@
+// A move whose target lacks space ends on both the source and the catalog, and never resumes.
+#include "rpc/schema/move_space.h"
+#include "rpc/schema/volume_move.h"
+#include "simulation/scenario.h"
+
+namespace rowan {
+namespace {
+
+class MoveCancellationTest : public ScenarioTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  GroupId FindShard() { return Run(cluster_->CallCatalog(LookUpVolumeRequest{volume_.id}))->group; }
+  void SetMetaDiskCapacity(uint64_t byte_count) {
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) GetHost(name).SetDiskCapacity(byte_count);
+  }
+};
+
+TEST_P(MoveCancellationTest, CancelledMoveSurvivesALeaderFailureAndCanBeRepeated) {
+  StartCluster(
+      {.seed = GetParam(), .configure = [](NodeConfig& config) { config.meta.shard_state.page_record_count = 2; }});
+  SimulatedClient& client = MountVolume();
+  const InodeId file = CreateWrittenFile(client, "frame");
+  for (int index = 0; index < 20; ++index) CreateWrittenFile(client, std::to_string(index));
+  const GroupId source = volume_.group;
+  const GroupId target = source == GroupId(2) ? GroupId(3) : GroupId(2);
+  SetMetaDiskCapacity(60 * kMiB);
+
+  const std::string leader = cluster_->FindLeader(std::array{source, target, kCatalogGroup}[GetParam() % 3]);
+  ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = kVolumeName, .target = target})), IsOk());
+  cluster_->RunFor(cluster_->runtime().GetRandomDuration(60ms));
+  GetHost(leader).CutPower();
+  cluster_->RunFor(3s);
+  cluster_->StartNode(leader);
+  ASSERT_TRUE(cluster_->WaitUntil([&] {
+    const Result<GroupId> planned = Run(cluster_->CallCatalog(GetMoveTargetRequest{kVolumeName}));
+    return planned.ok() && *planned == source;
+  }));
+
+  SetMetaDiskCapacity(kGiB);
+  CutPowerAndRestart(cluster_->ListNodes(NodeKind::kMeta));
+  ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+  // The source must remember the cancellation, or a delayed request would move the volume unknown to the catalog.
+  EXPECT_THAT(Run(cluster_->CallShard(MoveShardVolumeRequest{source, volume_.id, target, LogIndex(1)})),
+              IsOkAndHolds(true));
+  cluster_->RunFor(2s);
+  EXPECT_EQ(FindShard(), source);
+  ASSERT_THAT(Run(client.WritePattern(file, kRange, 2)), IsOk());
+
+  ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = kVolumeName, .target = target})), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return FindShard() == target; }));
+  EXPECT_THAT(Read(client, file), IsOkAndHolds(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MoveCancellationTest, testing::Range<uint64_t>(1, 13));
+
+}  // namespace
+}  // namespace rowan
