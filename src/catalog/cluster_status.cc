@@ -148,12 +148,22 @@ double EstimateRecodingGrowth(const CatalogState& state, NodeId store) {
       domains.insert(node.failure_domain);
     }
   }
-  const uint32_t present_count = GetCurrentDataFragmentCount(state.topology);
   const auto is_coded = [](const auto& entry) { return entry.second.info.redundancy == Redundancy::kAuto; };
-  if (present_count + kParityFragmentCount <= domains.size() || std::ranges::none_of(state.volumes, is_coded)) return 1;
-  // The new layout leaves one domain spare.
-  const size_t unused_count = kParityFragmentCount + 1;
-  return ComputeRecodingGrowth(present_count, std::max(domains.size(), unused_count + 1) - unused_count);
+  if (std::ranges::none_of(state.volumes, is_coded)) return 1;
+  size_t new_count = GetCurrentDataFragmentCount(state.topology);
+  if (new_count + kParityFragmentCount > domains.size()) {
+    // The new layout leaves one domain spare.
+    const size_t unused_count = kParityFragmentCount + 1;
+    new_count = std::max(domains.size(), unused_count + 1) - unused_count;
+  }
+  // The groups that an earlier drain has closed may not be empty yet.
+  size_t present_count = new_count;
+  for (const PlacementGroup& group : state.topology.placement_groups) {
+    if (group.stores.size() > (group.is_closed ? 0 : domains.size())) {
+      present_count = std::max<size_t>(present_count, group.data_fragment_count);
+    }
+  }
+  return ComputeRecodingGrowth(present_count, new_count);
 }
 
 }  // namespace

@@ -67,6 +67,9 @@ Status NodeDependencies::CheckDrain(NodeId node, double growth_factor) const {
       down_nodes_.contains(node) || leaving->report.used_bytes == 0) {
     return {};
   }
+  // Recoding stops earlier than repair does (PutKind::kConversion).
+  constexpr uint64_t kMaxRecodedPercent = 85;
+  const uint64_t limit_percent = growth_factor > 1 ? kMaxRecodedPercent : kFullStorePercent;
   uint64_t moved_bytes = 0;
   uint64_t room_bytes = 0;
   for (const NodeStatus& store : status_.nodes) {
@@ -77,7 +80,7 @@ Status NodeDependencies::CheckDrain(NodeId node, double growth_factor) const {
     } else if (store.report.capacity_bytes == 0 && store.report.nominal_capacity_bytes == 0) {
       return {};  // A store that is starting may have the room, and a drain waits if it has not.
     } else {
-      const uint64_t limit_bytes = store.report.capacity_bytes / 100 * kFullStorePercent;
+      const uint64_t limit_bytes = store.report.capacity_bytes / 100 * limit_percent;
       room_bytes += limit_bytes - std::min(limit_bytes, store.report.used_bytes);
     }
   }

@@ -39,8 +39,8 @@ struct StoreObservations {
   bool are_stores_stable = true;
   // Those whose disks are full, stalled or failing, so they may never be filled.
   std::set<NodeId> unwritable_stores;
-  // The data of all stores in tenths of the capacity of the active ones, rounded up. It is 10 unless those hold all
-  // data and have reported since the last change of the topology.
+  // Of the fullest active store, rounded up; the mean would be too low while a store refills a replaced disk. It is 10
+  // unless the active stores hold all data and have reported since the last change of the topology.
   uint32_t fill_tenths = 0;
   // True if several failure domains are down, and a complete repair would fill the live stores.
   bool lacks_room_for_repair = false;

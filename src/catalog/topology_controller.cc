@@ -100,7 +100,11 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
     if (heartbeat == nullptr) continue;
     const NodeReport& report = heartbeat->report;
     used_bytes += report.used_bytes;
-    if (is_active) active_capacity_bytes += report.capacity_bytes;
+    if (is_active) {
+      active_capacity_bytes += report.capacity_bytes;
+      const uint64_t tenths = std::min<uint64_t>(report.used_bytes / (report.capacity_bytes / 10 + 1) + 1, 10);
+      observations.fill_tenths = std::max(observations.fill_tenths, static_cast<uint32_t>(tenths));
+    }
     if (report.nominal_capacity_bytes != 0) observations.capacities[id] = report.nominal_capacity_bytes;
     const bool is_opening_log = report.nominal_capacity_bytes == 0 && report.capacity_bytes == 0;
     observations.are_stores_stable &= !is_opening_log;
@@ -114,8 +118,7 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
       }
     }
   }
-  observations.fill_tenths =
-      is_fill_known ? std::min<uint64_t>(used_bytes / (active_capacity_bytes / 10 + 1) + 1, 10) : 10;
+  if (!is_fill_known) observations.fill_tenths = 10;
   observations.lacks_room_for_repair = !observations.failed_stores.empty() && CountDownFailureDomains(topology) > 1 &&
                                        EstimateRepairGrowth(topology) * static_cast<double>(used_bytes) >
                                            static_cast<double>(active_capacity_bytes) * kFullStorePercent / 100;

@@ -176,7 +176,11 @@ Task<Result<uint64_t>> Recoder::ForwardToNewObject(std::vector<ObjectRange> obje
                             balanced ? PlacementChoice{*balanced}
                                      : rewriter_.payload().ChoosePlacement(
                                            SumLengths(sources), is_coded ? Coding::kRequired : Coding::kNever));
-  const PutOptions options{.needs_all_fragments = true, .uses_reserve = is_coded, .leaves_headroom = !is_coded};
+  // A narrower code takes more space than it frees, as copies do.
+  const bool may_grow = !is_coded || std::ranges::any_of(sources, [&](const ObjectRange& source) {
+    return source.object.placement.data_fragment_count() > data_fragment_count;
+  });
+  const PutOptions options{.needs_all_fragments = true, .uses_reserve = !may_grow, .leaves_headroom = may_grow};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attachment::ObjectReservation target,
                             co_await rewriter_.Rewrite(std::move(sources), choice, options));
   co_return co_await shard_.Propose(ForwardObjects{context_.cluster.self().id, *target, std::move(objects)});

@@ -44,12 +44,26 @@ def test_shrink_keeps_the_layout_although_the_reports_miss_data(create_mounted_c
     assert get_status(cluster)["placement_group_count"] == group_count
 
 
-def test_drain_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster):  # noqa: F811
+@pytest.mark.parametrize(("store_count", "size_mib"), [(5, 96), (7, 225)])
+def test_drain_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster, store_count, size_mib):  # noqa: F811
+    cluster, directory = create_mounted_cluster(store_count, "100M")
+    write_files(directory, 1, size_mib * MIB)
+    cluster.run("node", "drain", "store-0", timeout=300)
+    with pytest.raises(CommandError, match="recode .* add a store first"):
+        cluster.run("node", "drain", "store-1", "--no-wait")
+
+
+def test_replaced_disk_does_not_narrow_the_layout(create_mounted_cluster):  # noqa: F811
     cluster, directory = create_mounted_cluster(5, "100M")
     write_files(directory, 1, 96 * MIB)
     cluster.run("node", "drain", "store-4", timeout=300)
-    with pytest.raises(CommandError, match="recode .* add a store first"):
-        cluster.run("node", "drain", "store-3", "--no-wait")
+    group_count = get_status(cluster)["placement_group_count"]
+    cluster.kill_nodes("store-0")
+    cluster.wipe_node("store-0")
+    cluster.start_node("store-0")
+    wait_until_consistent(cluster)
+    cluster.run("gc")
+    assert get_status(cluster)["placement_group_count"] == group_count
 
 
 def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_cluster):  # noqa: F811
