@@ -8,8 +8,7 @@ generation.
 
 Fix: `RemovedDirectories` raises the generation of that node, also across restarts. A descriptor of the dead inode then gives
 EIO. A second node id was rejected, because notifications would miss it. Limits: it needs Linux 5.14, and misses a removal
-whose lookup the previous server has answered.
+if the server is replaced between its reply to the lookup and its receipt of the removal. No test can aim at that instant.
 
-Test: `test_reverted_directory_has_its_files`.
-
-Expected failure: `test_reverted_directory_has_its_files_after_a_restart_during_its_removal`.
+Test: `test_reverted_directory_has_its_files`, and
+`test_reverted_directory_has_its_files_after_a_restart_during_its_removal`.

@@ -65,6 +65,26 @@ def test_directory_stays_readable_while_a_call_in_it_waits(assets_cluster, call)
     assert (root / "new").exists() == (call != "unlink")
 
 
+@requires_root
+def test_creation_below_a_moved_directory_waits_beside_a_deferred_rename(assets_cluster):
+    root, other_root = (assets_cluster.mount("assets").path for _ in range(2))
+    for name in ("incoming/shot", "approved", "temporary", "final"):
+        (root / name).mkdir(parents=True)
+    (root / "temporary/unrelated").touch()
+    (other_root / "incoming/shot").rename(other_root / "approved/shot")
+    with ThreadPoolExecutor() as executor:
+        with open(other_root / "frame", "wb"):
+            publisher = start_long_drain(assets_cluster)
+            # The rename has the kernel's rename mutex, so the first path walk of the creation cannot move the entry.
+            rename = executor.submit(os.rename, root / "temporary/unrelated", root / "final/unrelated")
+            time.sleep(0.2)
+            creation = executor.submit((root / "approved/shot/new").write_text, "new")
+            wait([creation], timeout=1)
+        assert publisher.wait(60) == 0
+        rename.result(60)
+        creation.result(60)
+
+
 def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets_cluster):
     mount = assets_cluster.mount("assets")
     mount.kill_server()

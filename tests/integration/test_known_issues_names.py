@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, acquire_leases, requires_root, run_concurrently
+from mount_support import MIB, requires_root, run_concurrently
 from test_mount_directory_entries import mount_in_pid_namespace
 from test_mount_lock_release import FileUser, can_lock
 
@@ -31,35 +31,6 @@ def get_error_name(function, *arguments, **options):
     except OSError as error:
         return errno.errorcode[error.errno]
     return None
-
-
-@pytest.mark.xfail(reason="mount-3: a successor does not know the node of an inherited RMDIR", raises=AssertionError,
-                   strict=False)
-def test_reverted_directory_has_its_files_after_a_restart_during_its_removal(cluster):
-    mount = cluster.mount("shots")
-    shot = mount.path / "shot"
-    shot.mkdir()
-    (shot / "scene").touch()
-    cluster.run("snapshot", "create", "shots", "before")
-    descriptor = os.open(shot, os.O_PATH)
-    try:
-        (shot / "scene").unlink()
-        # Another host's paused mount has a lease on the directory, for which the removal waits.
-        other_mount = cluster.mount("shots")
-        acquire_leases(lambda: os.listdir(other_mount.path))
-        os.kill(other_process_id := other_mount.get_pid(), signal.SIGSTOP)
-        with ThreadPoolExecutor() as executor:
-            try:
-                removal = executor.submit(shot.rmdir)
-                time.sleep(0.1)
-                mount.kill_server()
-            finally:
-                os.kill(other_process_id, signal.SIGCONT)
-            removal.result(60)
-        cluster.run("volume", "revert", "shots", "before", "--yes")
-        assert os.listdir(shot) == ["scene"]
-    finally:
-        os.close(descriptor)
 
 
 @pytest.mark.xfail(reason="mount-8: a successor lacks the attributes of a removed FIFO", raises=AssertionError)

@@ -2,14 +2,18 @@
 
 import contextlib
 import os
+import signal
 import stat
+import struct
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness import ROWAN_BINARY, wait_until
-from mount_support import requires_root, run
+from mount_support import acquire_leases, requires_root, run
 
 
 @pytest.fixture
@@ -56,6 +60,45 @@ def test_reverted_directory_has_its_files(shots_cluster, is_replaced):
         shots_cluster.run("volume", "revert", "shots", "before", "--yes")
         assert (os.listdir(shot), shot.stat().st_ino) == (["scene"], inode)
         assert (shot / "scene").read_text() == "content"
+        os.close(descriptor)
+
+
+def has_received_rmdir(mount):
+    """Searches the slots of RequestSlots."""
+    slot_bytes, opcode_offset, rmdir_opcode = (4 << 20) + (64 << 10), 12, struct.pack("I", 11)
+    [path] = (path for path in Path(f"/proc/{mount.find_supervisor_pid()}/fd").iterdir()
+              if "rowan-requests" in os.readlink(path))
+    with open(path, "rb") as file:
+        return any(os.pread(file.fileno(), 4, offset + opcode_offset) == rmdir_opcode
+                   for offset in range(0, path.stat().st_size, slot_bytes))
+
+
+@requires_root
+def test_reverted_directory_has_its_files_after_a_restart_during_its_removal(shots_cluster):
+    mount = shots_cluster.mount("shots")
+    shot = mount.path / "shot"
+    shot.mkdir()
+    (shot / "scene").touch()
+    shots_cluster.run("snapshot", "create", "shots", "before")
+    descriptor = os.open(shot, os.O_PATH)
+    try:
+        (shot / "scene").unlink()
+        # Another host's paused mount has a lease on the directory, for which the removal waits.
+        other_mount = shots_cluster.mount("shots")
+        acquire_leases(lambda: os.listdir(other_mount.path))
+        os.kill(other_process_id := other_mount.get_pid(), signal.SIGSTOP)
+        with ThreadPoolExecutor() as executor:
+            try:
+                removal = executor.submit(shot.rmdir)
+                wait_until(lambda: removal.done() or has_received_rmdir(mount), "the mount has the request")
+                os.statvfs(mount.path)  # Requests are dispatched in order.
+                mount.kill_server()
+            finally:
+                os.kill(other_process_id, signal.SIGCONT)
+            removal.result(60)
+        shots_cluster.run("volume", "revert", "shots", "before", "--yes")
+        assert os.listdir(shot) == ["scene"]
+    finally:
         os.close(descriptor)
 
 

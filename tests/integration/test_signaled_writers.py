@@ -1,6 +1,7 @@
 """A writer that handles SIGINT or SIGTERM, and then closes its file itself (I17)."""
 
 import fcntl
+import os
 import subprocess
 from pathlib import Path
 
@@ -88,4 +89,17 @@ def test_restart_of_the_mount_keeps_a_close_after_a_signal(assets_cluster):
     assert writer.stdout.readline()
     mount.kill_server()
     writer.communicate("\n", 60)
+    check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
+def test_restarted_mount_notices_the_signal_of_an_earlier_writer(assets_cluster):
+    mount = assets_cluster.mount("assets")
+    writer = start_python(PRELUDE + """signal.signal(signal.SIGTERM, lambda *_: (os.close(descriptor), os._exit(143)))
+os.write(descriptor, b'half'); print(flush=True)
+while True: time.sleep(0.1)""", mount.path / "half")
+    assert writer.stdout.readline()
+    mount.kill_server()
+    os.listdir(mount.path)
+    writer.terminate()
+    assert writer.wait(60) == 143
     check_causes(assets_cluster, {"/half": "writer-killed"})

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <cstdio>
+#include <optional>
 
 namespace rowan {
 namespace {
@@ -15,6 +16,21 @@ const fuse_in_header& GetHeader(std::span<const char> request) {
   return *reinterpret_cast<const fuse_in_header*>(request.data());
 }
 
+// Returns the hash of the name that an RMDIR removes, or that a RENAME may replace.
+std::optional<uint64_t> HashRemovedName(std::span<const char> request) {
+  const fuse_in_header& header = GetHeader(request);
+  const char* const arguments = request.data() + sizeof(header);
+  if (header.opcode == FUSE_RMDIR) return absl::HashOf(header.nodeid, std::string_view(arguments));
+  if (header.opcode != FUSE_RENAME && header.opcode != FUSE_RENAME2) return std::nullopt;
+  const bool has_flags = header.opcode == FUSE_RENAME2;
+  if (has_flags && (reinterpret_cast<const fuse_rename2_in*>(arguments)->flags & RENAME_EXCHANGE) != 0) {
+    return std::nullopt;
+  }
+  const std::string_view source_name(arguments + (has_flags ? sizeof(fuse_rename2_in) : sizeof(fuse_rename_in)));
+  return absl::HashOf(reinterpret_cast<const fuse_rename_in*>(arguments)->newdir,
+                      std::string_view(source_name.data() + source_name.size() + 1));
+}
+
 }  // namespace
 
 RemovedDirectories::RemovedDirectories(RetainedMemory& memory, std::function<bool(uint64_t)> is_node_cached)
@@ -24,6 +40,7 @@ RemovedDirectories::RemovedDirectories(RetainedMemory& memory, std::function<boo
       nodes_by_name_hash_(kMaxNameCount) {
   for (RetainedRecord& record : memory.TakeInheritedRecords(RecordKind::kRemovedDirectory)) {
     const auto state = record.Load<State>();
+    if (state.removal_request_id != 0) inherited_removals_[state.removal_request_id] = state.node;
     directories_[state.node] = {state, std::move(record)};
   }
 }
@@ -35,6 +52,12 @@ uint32_t RemovedDirectories::GetGeneration(uint64_t node) const {
 
 void RemovedDirectories::RecordRequest(std::span<const char> request) {
   const fuse_in_header& header = GetHeader(request);
+  const std::optional<uint64_t> name_hash = HashRemovedName(request);
+  if (const uint64_t node = name_hash ? FindNode(header.pid, *name_hash) : 0; node != 0) {
+    auto& [state, record] = GetDirectory(node);
+    state.removal_request_id = header.unique;
+    record.Store(state);
+  }
   if (header.opcode == FUSE_FORGET) ForgetNode(header.nodeid);
   if (header.opcode != FUSE_BATCH_FORGET) return;
   const auto* const batch = reinterpret_cast<const fuse_batch_forget_in*>(&header + 1);
@@ -57,14 +80,7 @@ void RemovedDirectories::PrepareReply(std::span<const char> request, int error, 
   if (header.opcode == FUSE_LOOKUP) {
     return RecordLookup(header, arguments, error == 0 ? reinterpret_cast<fuse_entry_out*>(payload.data()) : nullptr);
   }
-  if (error != 0) return;
-  if (header.opcode == FUSE_RMDIR) return RecordRemoval(header.pid, header.nodeid, arguments);
-  if (header.opcode != FUSE_RENAME && header.opcode != FUSE_RENAME2) return;
-  const bool has_flags = header.opcode == FUSE_RENAME2;
-  if (has_flags && (reinterpret_cast<const fuse_rename2_in*>(arguments)->flags & RENAME_EXCHANGE) != 0) return;
-  const std::string_view source_name(arguments + (has_flags ? sizeof(fuse_rename2_in) : sizeof(fuse_rename_in)));
-  RecordRemoval(header.pid, reinterpret_cast<const fuse_rename_in*>(arguments)->newdir,
-                source_name.data() + source_name.size() + 1);
+  if (const auto name_hash = error == 0 ? HashRemovedName(request) : std::nullopt) RecordRemoval(header, *name_hash);
 }
 
 void RemovedDirectories::RecordLookup(const fuse_in_header& header, std::string_view name, fuse_entry_out* entry) {
@@ -82,24 +98,31 @@ void RemovedDirectories::RecordLookup(const fuse_in_header& header, std::string_
     nodes_by_name_hash_.Insert(lookup.name_hash, lookup.directory_node);
   }
   const auto found = directories_.find(lookup.directory_node);
-  if (found == directories_.end()) return;
+  if (found == directories_.end() || found->second.state.generation == 0) return;
   auto& [state, record] = found->second;
   if (!std::exchange(state.is_reused, true)) record.Store(state);
   entry->generation += state.generation;
 }
 
-void RemovedDirectories::RecordRemoval(uint32_t thread_id, uint64_t parent_node, std::string_view name) {
-  const uint64_t name_hash = absl::HashOf(parent_node, name);
-  const uint64_t* const named_node = nodes_by_name_hash_.Find(name_hash);
-  uint64_t node = named_node != nullptr ? *named_node : 0;
+uint64_t RemovedDirectories::FindNode(uint32_t thread_id, uint64_t name_hash) {
   if (const Lookup* const lookup = last_lookups_.Find(thread_id); lookup != nullptr && lookup->name_hash == name_hash) {
-    node = lookup->directory_node;
+    return lookup->directory_node;
   }
+  const uint64_t* const named_node = nodes_by_name_hash_.Find(name_hash);
+  return named_node != nullptr ? *named_node : 0;
+}
+
+RemovedDirectories::Directory& RemovedDirectories::GetDirectory(uint64_t node) {
+  return directories_.try_emplace(node, Directory{{node}, {&memory_, RecordKind::kRemovedDirectory}}).first->second;
+}
+
+void RemovedDirectories::RecordRemoval(const fuse_in_header& header, uint64_t name_hash) {
+  const auto inherited = inherited_removals_.extract(header.unique);
+  const uint64_t node = inherited.empty() ? FindNode(header.pid, name_hash) : inherited.mapped();
   nodes_by_name_hash_.Erase(name_hash);
-  last_lookups_.Erase(thread_id);
+  last_lookups_.Erase(header.pid);
   if (node == 0) return;
-  auto& [state, record] =
-      directories_.try_emplace(node, Directory{{node}, {&memory_, RecordKind::kRemovedDirectory}}).first->second;
+  auto& [state, record] = GetDirectory(node);
   ++state.generation;
   record.Store(state);
 }

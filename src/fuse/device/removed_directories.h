@@ -21,7 +21,7 @@ class RemovedDirectories {
   // `is_node_cached` says whether the kernel may have an inode with that node id.
   RemovedDirectories(RetainedMemory& memory, std::function<bool(uint64_t)> is_node_cached);
 
-  // Call it for each request, to see FORGET.
+  // Call it for each request, to see FORGET and the start of a removal.
   void RecordRequest(std::span<const char> request);
   // Call it before each reply, with its error and its last part. It sets the generation of a LOOKUP's reply.
   void PrepareReply(std::span<const char> request, int error, std::span<char> payload);
@@ -33,6 +33,7 @@ class RemovedDirectories {
     uint32_t generation = 0;
     // Whether a reply has had a new generation. It must then stay, because the kernel may not have read it yet.
     bool is_reused = false;
+    uint64_t removal_request_id = 0;  // Of its last removal, for a successor that repeats that request.
   };
   struct Directory {
     State state;
@@ -44,12 +45,16 @@ class RemovedDirectories {
   };
 
   void RecordLookup(const fuse_in_header& header, std::string_view name, fuse_entry_out* entry);
-  void RecordRemoval(uint32_t thread_id, uint64_t parent_node, std::string_view name);
+  // Returns 0 unless the name is known to be a directory's.
+  uint64_t FindNode(uint32_t thread_id, uint64_t name_hash);
+  Directory& GetDirectory(uint64_t node);
+  void RecordRemoval(const fuse_in_header& header, uint64_t name_hash);
   void ForgetNode(uint64_t node);
 
   RetainedMemory& memory_;
   const std::function<bool(uint64_t)> is_node_cached_;
-  absl::flat_hash_map<uint64_t, Directory> directories_;  // By node.
+  absl::flat_hash_map<uint64_t, Directory> directories_;        // By node.
+  absl::flat_hash_map<uint64_t, uint64_t> inherited_removals_;  // The nodes, by request id.
   // A removal names no node. The kernel's is that of the thread's last lookup, or else of the name's last one.
   LruCache<uint32_t, Lookup> last_lookups_;
   LruCache<uint64_t, uint64_t> nodes_by_name_hash_;

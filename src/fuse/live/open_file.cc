@@ -53,6 +53,10 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     if (!is_writable) continue;
     for (const pid_t thread_id : state_.writers.mapper_thread_ids) unclosed_writers_.AddMapper(thread_id, handle);
   }
+  // Whether their data is synced is unknown.
+  for (const pid_t process_id : state_.writers.process_ids) {
+    signaled_writers_.RecordChange(process_id, /*has_data=*/!state_.awaits_first_data);
+  }
   if (!has_writable_handles()) BeginClose();
   // A predecessor of release 0.3 has recorded no ranges.
   for (const auto& [holder, handle] : state_.lock_handles) {

@@ -26,6 +26,7 @@ void RoutingFileSystem::ForwardNameChange(fuse_req_t request, fuse_ino_t node, A
   RoutingFileSystem& self = FromRequest(request);
   LiveFileSystem* const owner = self.SelectLiveOwner(request, node);
   if (owner == nullptr) return;
+  self.RecordUsedRepetition(request, *owner);
   Task<Status> handler = (owner->*kHandler)(request, node, CopyArgument(arguments)...);
   self.connection_.StartHandler(request, RequestKind::kMutation,
                                 self.deferred_calls_.RunNameChange(request, owner->client_, std::move(handler)));
@@ -36,6 +37,7 @@ void RoutingFileSystem::ForwardCreation(fuse_req_t request, fuse_ino_t directory
   RoutingFileSystem& self = FromRequest(request);
   LiveFileSystem* const owner = self.SelectLiveOwner(request, directory);
   if (owner == nullptr) return;
+  self.RecordUsedRepetition(request, *owner);
   self.connection_.StartHandler(request, RequestKind::kMutation,
                                 self.deferred_calls_.RunCreation(request, owner->client_, name, file->flags,
                                                                  owner->Create(request, directory, name, mode, *file)));
@@ -184,6 +186,11 @@ FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node,
 
 LiveFileSystem* RoutingFileSystem::SelectLiveOwner(fuse_req_t request, fuse_ino_t& node) {
   return static_cast<LiveFileSystem*>(SelectOwner(request, node, Use::kChange));
+}
+
+void RoutingFileSystem::RecordUsedRepetition(fuse_req_t request, LiveFileSystem& owner) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (owner.moved_directories_.MayBeRepeatedCall(thread_id)) deferred_calls_.RecordRepetition(thread_id, owner.client_);
 }
 
 bool RoutingFileSystem::ConvertOtherNode(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node) {

@@ -50,6 +50,8 @@ class RoutingFileSystem final : public MountedFileSystem {
   FileSystem* SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use);
   // As SelectOwner, for Use::kChange.
   LiveFileSystem* SelectLiveOwner(fuse_req_t request, fuse_ino_t& node);
+  // Tells `deferred_calls_` if the path walk of `request` may have used up the kernel's one repetition.
+  void RecordUsedRepetition(fuse_req_t request, LiveFileSystem& owner);
   // Converts the second node of a change likewise. Refuses the request and returns false if it has another owner.
   bool ConvertOtherNode(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node);
   Task<Status> SyncVolumes(fuse_req_t request);
