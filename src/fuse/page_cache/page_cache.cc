@@ -21,6 +21,8 @@ constexpr Duration kTruncationDropTimeout = 100ms;
 constexpr int kMaxProbeCount = 3;
 // The same for ProbeSize, whose GETATTR only a request that was already in progress can overtake.
 constexpr int kMaxSizeProbeCount = 8;
+// For the probes of one SEEK_END.
+constexpr Duration kSeekTimeout = 30s;
 // A probe occupies a worker thread, and a page read for which it waits may need another.
 constexpr size_t kMaxParallelProbeCount = 16;
 constexpr int kMaxDropRepetitionCount = 3;
@@ -334,8 +336,12 @@ Task<Status> PageCache::PrepareSeekReply(Attributes& attributes, pid_t thread_id
   if (file->size.bytes == attributes.size && !file->size.may_be_smaller && !file->size.MayBeLarger()) {
     co_return Status{};
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await SetKernelSize(file, link, /*has_inode_lock=*/true));
-  if (!file->size.MayBeLarger()) co_return Status{};
+  // A page read during an attempt can outdate its probe, or lower the size again.
+  for (const TimePoint deadline = kernel_.runtime().Now() + kSeekTimeout; kernel_.runtime().Now() < deadline;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await SetKernelSize(file, link, /*has_inode_lock=*/true));
+    if (!file->size.MayBeLarger()) co_return Status{};
+    co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
+  }
   co_return MakeError(ErrorCode::kIoError, "the kernel has not taken the size {} of inode {}", attributes.size,
                       attributes.inode);
 }
