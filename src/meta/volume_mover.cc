@@ -130,6 +130,8 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
       }
       ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; },
                                                           ProposeMigrationStep({page.volume, freeze_step})));
+      // Watchers have renewed their watches during that revocation. The target's changes wait until these have ended.
+      leases_.watches().StartRevokingAll();
       is_frozen = true;
     }
   }
