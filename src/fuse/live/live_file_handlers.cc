@@ -13,6 +13,7 @@ namespace {
 constexpr int kMaxCreateAttemptCount = 64;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr Duration kCloseRetryInterval = 1s;
+constexpr Duration kReplyPollInterval = 10ms;
 
 bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -70,6 +71,7 @@ class LiveFileSystem::PendingHandle {
     const bool keeps_pages =
         co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
     const fuse_entry_param entry = MakeEntry(attributes, owner_.nodes_.GetNode(inode_), 0);
+    file_->ConfirmHandle(handle_);
     owner_.connection().ReplyWithDirectHandle(request, std::exchange(handle_, 0), keeps_pages,
                                               has_entry ? &entry : nullptr);
     co_return Status{};
@@ -97,6 +99,33 @@ void LiveFileSystem::InheritOpenFiles() {
     open_files_[file->inode()] = file;
     if (!file->has_handles()) ForgetFileIfClosed(*file);
   }
+}
+
+void LiveFileSystem::StartRemovalOfUnclaimedHandles() {
+  std::vector<std::pair<InodeId, uint64_t>> handles;
+  for (const auto& [inode, file] : open_files_) {
+    for (const auto& [handle, is_writable] : file->handles()) {
+      // The predecessor may have ended between its confirmation and its reply. On a kernel without the interrupt
+      // bit, a successor may also repeat a request that has had its reply.
+      if (connection().IsUnanswered(handle) && connection().kernel_features().HasInterruptBit()) {
+        file->AddHandle(handle, is_writable);
+      }
+      if (file->IsPending(handle)) handles.emplace_back(inode, handle);
+    }
+  }
+  const uint64_t request_id = std::exchange(current_task_context, 0);
+  for (const auto& [inode, handle] : handles) handle_removals_.Spawn(RemoveHandleIfUnclaimed(inode, handle));
+  current_task_context = request_id;
+}
+
+Task<> LiveFileSystem::RemoveHandleIfUnclaimed(InodeId inode, uint64_t handle) {
+  do {
+    co_await runtime().Sleep(kReplyPollInterval);
+  } while (connection().IsUnanswered(handle));
+  const auto file = FindOpenFile(inode.value());
+  if (!file || !file->IsPending(handle)) co_return;
+  file->RecordFailedOpen(handle);
+  co_await RemoveHandle(inode, handle);
 }
 
 std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {

@@ -46,6 +46,8 @@ class LiveFileSystem final : public FileSystem {
   }
   // Call it before the first handler runs, once the connection has INIT and the requests that it repeats.
   void StartServing();
+  // Call it next. The kernel sends no RELEASE for a handle that the predecessor has added for a request that fails.
+  void StartRemovalOfUnclaimedHandles();
   // As in MountedFileSystem.
   Task<> PrepareHandover();
   // As VolumeClient::Flush, for every open file. Returns the first error.
@@ -98,6 +100,7 @@ class LiveFileSystem final : public FileSystem {
 
   // Open files: live_file_handlers.cc.
   void InheritOpenFiles();
+  Task<> RemoveHandleIfUnclaimed(InodeId inode, uint64_t handle);
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   // For a CREATE that has found `file` in `directory`.

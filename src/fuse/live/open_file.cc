@@ -89,7 +89,17 @@ bool OpenFile::MayContinueAppend(uint64_t offset) const {
 
 void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
   state_.handles[handle] = is_writable;
+  state_.pending_handles.insert(handle);
   RetainState();
+}
+
+void OpenFile::ConfirmHandle(uint64_t handle) {
+  state_.pending_handles.erase(handle);
+  RetainState();
+}
+
+void OpenFile::RecordFailedOpen(uint64_t handle) {
+  if (state_.awaits_first_data && state_.handles.size() == 1 && IsWritable(handle)) ExpectDescriptor();
 }
 
 void OpenFile::RecordSambaHandle(uint64_t handle, pid_t process_id) {
@@ -151,6 +161,7 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
+  state_.pending_handles.erase(handle);
   state_.page_write_errors.erase(handle);
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
   if (!has_handles()) client_.ForgetLocks(inode());

@@ -25,7 +25,12 @@ class OpenFile {
 
   InodeId inode() const { return state_.inode; }
   const std::map<uint64_t, bool>& handles() const { return state_.handles; }
+  // The handle is pending until ConfirmHandle, which precedes the reply that gives it to the kernel.
   void AddHandle(uint64_t handle, bool is_writable);
+  void ConfirmHandle(uint64_t handle);
+  bool IsPending(uint64_t handle) const { return state_.pending_handles.contains(handle); }
+  // For an inherited handle whose request has failed. That may have been the creation of this file.
+  void RecordFailedOpen(uint64_t handle);
   // smbd counts locks per process, but takes and releases them through any of its handles, as locks of that open file
   // description. So all of its handles get one lock owner, whose locks last until the last of them is removed.
   void RecordSambaHandle(uint64_t handle, pid_t process_id);
@@ -149,6 +154,7 @@ class OpenFile {
     // The parts of `lock_ranges` that each handle was the last to set. A new open file description can have the lock
     // owner of a closed one whose RELEASE is late.
     std::map<uint64_t, LockList> lock_ranges_by_handle;
+    std::set<uint64_t> pending_handles;
   };
 
   // Call it after each change of `state_`.

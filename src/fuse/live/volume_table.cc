@@ -195,7 +195,10 @@ Task<Status> VolumeTable::Detach(Volume& volume) {
 
 void VolumeTable::StartServing() {
   is_serving_ = true;
-  for (Volume* volume : ListAttachedVolumes()) volume->attachment.file_system->StartServing();
+  for (Volume* volume : ListAttachedVolumes()) {
+    volume->attachment.file_system->StartServing();
+    volume->attachment.file_system->StartRemovalOfUnclaimedHandles();
+  }
 }
 
 std::vector<VolumeTable::Volume*> VolumeTable::ListAttachedVolumes() {
