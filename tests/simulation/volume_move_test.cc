@@ -90,6 +90,21 @@ TEST_P(VolumeMoveTest, VolumeMovesAwayAndBackUnderLoadAndFaults) {
 INSTANTIATE_TEST_SUITE_P(Seeds, VolumeMoveTest, testing::Range<uint64_t>(0, 40));
 
 using FailedMoveTest = ScenarioTest;
+using MovedRequestTest = ScenarioTest;
+
+TEST_F(MovedRequestTest, DuplicateDoesNotApplyOnTheVolumesNextShard) {
+  StartCluster();
+  const GroupId target = volume_.group == GroupId(2) ? GroupId(3) : GroupId(2);
+  CreateSnapshotRequest creation{target, volume_.id, "daily", cluster_->MakeRequestId()};
+  ASSERT_EQ(Run(cluster_->CallShard(creation)).code(), ErrorCode::kVolumeMoved);
+  ASSERT_THAT(Run(cluster_->CallVolume(creation)), IsOk());
+  ASSERT_THAT(Run(cluster_->CallShard(DeleteSnapshotRequest{volume_.group, volume_.id, "daily"})), IsOk());
+  ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = kVolumeName, .target = target})), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil(
+      [&] { return Run(cluster_->CallCatalog(LookUpVolumeRequest{volume_.id}))->group == target; }));
+  ASSERT_THAT(Run(cluster_->CallShard(creation)), IsOk());
+  EXPECT_TRUE(Run(MountVolume().reader().RunQuery(ListSnapshotsQuery{}))->empty());
+}
 
 TEST_F(FailedMoveTest, VolumeServesAfterTheLossOfTheTargetAndOfTheSourceLeader) {
   StartCluster({.cell_count = 2});

@@ -36,6 +36,7 @@ enum class VolumeTable : char {
   kReplacements = 'd',      // End stamp, RecordKey.
   kAuditRecords = 'e',      // Record index.
   kForwards = 'f',          // As kObjects.
+  kRequests = 'g',          // No further parts.
   kHistory = 'h',           // RecordKey, end stamp.
   kRecoveryCommands = 'j',  // No further parts.
   kLocks = 'k',             // Inode, session.

@@ -19,6 +19,9 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxRequestOutcomes = 1024;
+constexpr size_t kMaxVolumeRequestOutcomes = 256;
+
+using RequestOutcomes = RequestHistory<std::string>;
 
 class CommandExecutor {
  public:
@@ -30,6 +33,9 @@ class CommandExecutor {
   Result<typename T::Response> ExecuteOnce(const T& operation);
 
  private:
+  // The key of the outcomes that move with the volume of `operation`, if this shard serves one.
+  template <typename T>
+  std::optional<Key> FindOutcomesKey(const T& operation);
   Result<LiveVolume*> BeginVolumeChange(VolumeId id);
   Result<CommitResponse> Execute(const CommitCommand& command);
   OperationResult ExecuteMutation(const Mutation& mutation, const CommitCommand& command, Status admission);
@@ -78,11 +84,29 @@ Result<LiveVolume*> CommandExecutor::BeginVolumeChange(VolumeId id) {
 }
 
 template <typename T>
+std::optional<Key> CommandExecutor::FindOutcomesKey(const T& operation) {
+  if constexpr (requires { operation.volume; }) {
+    if (feature_version_ >= kFeatureVersion4 && shard_.FindVolume(operation.volume).ok()) {
+      return MakeVolumeKey(operation.volume, VolumeTable::kRequests);
+    }
+  }
+  return std::nullopt;
+}
+
+template <typename T>
 Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
   using Outcome = Result<typename T::Response>;
   if constexpr (requires { operation.request_id; }) {
     if (operation.request_id) {
       ROWAN_ASSIGN_OR_RETURN(const std::string* recorded, shard_.header.requests.FindOutcome(operation.request_id));
+      // This shard may have refused the request before the volume arrived, and another has then applied it.
+      const std::optional<Key> key = FindOutcomesKey(operation);
+      RequestOutcomes volume_requests;
+      if (key) volume_requests = LoadStored<RequestOutcomes>(shard_.store, *key).value_or(RequestOutcomes());
+      if (const auto found = volume_requests.outcomes.find(operation.request_id);
+          found != volume_requests.outcomes.end()) {
+        recorded = &found->second;
+      }
       if (recorded != nullptr) {
         ROWAN_ASSIGN_OR_RETURN(Outcome outcome, Decode<Outcome>(*recorded));
         return outcome;
@@ -92,6 +116,10 @@ Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
       // all replicas must agree.
       if (outcome.code() != ErrorCode::kVolumeMoved || feature_version_ < kFeatureVersion2) {
         shard_.header.requests.RecordOutcome(operation.request_id, EncodeToString(outcome), kMaxRequestOutcomes);
+      }
+      if (key) {
+        volume_requests.RecordOutcome(operation.request_id, EncodeToString(outcome), kMaxVolumeRequestOutcomes);
+        shard_.store.Put(*key, EncodeToString(volume_requests));
       }
       return outcome;
     }
