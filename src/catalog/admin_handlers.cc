@@ -140,11 +140,16 @@ Task<Result<Empty>> AdminHandlers::HandleNodeStateChange(const PeerIdentity& pee
   co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
 }
 
-// A request without a channel or a name fails when it applies. It records the id, so that no delayed duplicate can
-// succeed after this refusal; and if this is itself a duplicate of an accepted request, it returns that success.
+// Records the id, so that no delayed duplicate can succeed after this refusal; and if this is itself a duplicate of an
+// accepted request, it returns that success. Before feature version 4 it uses a request without a channel or a name,
+// which fails when it applies, but gives a retry the wrong reason.
 template <typename Request>
 Task<Result<Empty>> AdminHandlers::RecordRefusal(const PeerIdentity& peer, Request request, Status refusal) {
-  const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(Request{request.request_id}), peer.name);
+  CatalogCommand command = MakeCommand(Request{request.request_id});
+  if (replica_.state().topology.HasFeatureVersion(kFeatureVersion4) && !IsRetryable(refusal.code)) {
+    command = RecordRefusalCommand{request.request_id, refusal};
+  }
+  const Result<Outcome> outcome = co_await replica_.Propose(std::move(command), peer.name);
   if (outcome.ok()) co_return Empty();
   LogRequest(peer.name, request, refusal);
   co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;

@@ -220,6 +220,13 @@ struct FinishCleanupCommand {
   AttemptId attempt;
 };
 
+// Makes `refusal` the outcome of a request that the leader has refused without a proposal. Feature version 4.
+struct RecordRefusalCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  Status refusal;
+};
+
 using CatalogCommand =
     std::variant<ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand,
                  RemoveGrantCommand, RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand,
@@ -227,7 +234,7 @@ using CatalogCommand =
                  PublishReleaseCommand, RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand,
                  DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
-                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand>;
+                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -291,5 +298,7 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const RetireReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command);
+
+inline Status ApplyCommand(ApplyContext& /*context*/, const RecordRefusalCommand& command) { return command.refusal; }
 
 }  // namespace rowan
