@@ -9,3 +9,5 @@
 - **Test:** `test_revoked_server_stops_serving_hosts`.
 - **Expected failure:** `test_revoked_site_in_a_partition_stops_serving_a_revoked_host`. A server that cannot reach the
   catalog learns of no revocation, and serves on.
+- **Why it stays open:** Such a server receives the same messages whether or not anything was revoked. If nothing was, it
+  must keep opened releases readable for the hosts on its side, for as long as the partition lasts.

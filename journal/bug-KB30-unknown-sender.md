@@ -12,3 +12,6 @@ the holder of the CA's key can issue such a certificate.
 **Cost.** A node that is added again under its name retries until its peers have the new topology.
 
 **Test.** `tests/unit/rpc/peer_directory_test.cc`.
+
+**Expected failure.** `test_server_certificate_of_an_unknown_name_is_refused`, with the certificate of a node that a restored
+catalog lacks. Refusing such names only while the receiver has contact with the catalog would avoid the deadlock, and was not built.

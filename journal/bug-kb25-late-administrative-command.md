@@ -7,10 +7,15 @@
   volume only by name.
 - **Fix:** A request with a request id waits for a sample of the server's clock. Its deadline errs early, and is at most
   2 s away, also through a relay. A deletion carries the volume id, and commands check the name again after their
-  question. Two windows remain: 2 s after a command is killed, and a request that a server has accepted in time but that
-  still waits there, in a gateway for up to 8 s.
-- **Cost:** One round trip for the first such request of a link.
-- **Test:** `StrictDeadlineTest`, `DeletionNamesTheVolumeThatWasChecked`. The random fault test again requires empty
-  stores after one deletion.
-- **Expected failure:** `test_grant_of_a_killed_command_does_not_follow_a_revocation` shows the first window. It is a
-  race, and needs `nft`. The second window has no test.
+  question. A killed command's request stays valid for those 2 s. So a leader refuses a request whose id precedes
+  one that it has just admitted for the same client, channel, volume, snapshot or node, until only a running sender can
+  have repeated it (`RequestOrder`).
+- **Cost:** One round trip for the first such request of a link. Of two concurrent commands about one subject, the
+  overtaken one takes 2.25 s longer.
+- **Test:** `StrictDeadlineTest`, `DeletionNamesTheVolumeThatWasChecked`, `RequestOrderTest`,
+  `test_grant_of_a_killed_command_does_not_follow_a_revocation`. The random fault test again requires empty stores after
+  one deletion.
+- **Open:** Without a later command about its subject, the request still applies. No server can tell its killed sender
+  from a running one whose packets are late, and the last message of any handshake can be delayed likewise. The order also
+  fails if the killed sender's clock is ahead by more than the time between the commands, or the leader changes between
+  them. `test_request_of_a_killed_command_does_not_apply_later` is the expected failure, and a race.

@@ -8,3 +8,5 @@
 - **Cost:** A plain `gc` frees less.
 - **Test:** `test_deleted_snapshot_can_be_restored_until_it_is_purged`,
   `test_deleted_snapshots_of_one_name_can_all_be_restored`.
+- **Not a bug:** A volume keeps its last 1,024 deleted snapshots, as it always promised. Refusing the next deletion instead
+  would break scripts that rotate snapshots, whose `--snapshot` grant permits no purge.

@@ -1,6 +1,5 @@
 """A node leaves only when no group and no object needs it, and a meta server with an old disk loses no write."""
 
-import shutil
 import socket
 import subprocess
 
@@ -186,33 +185,3 @@ def test_meta_servers_of_a_cell_stay_in_distinct_failure_domains(create_cluster)
     assert "failure domain meta-0 has 2 of the 4 meta servers" in cluster.run("status").stdout
     cluster.run("node", "drain", "meta-0")
     cluster.wait_until_healthy()
-
-
-def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache):
-    """Returns the content of a file whose last write only gateway-0 and an unreachable server have witnessed."""
-    cluster = create_cluster("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
-    cluster.run("volume", "create", "files")
-    cluster.run("volume", "move", "files", "shard-3")
-    path = cluster.mount("files", "--gateway", "gateway-0", "--no-failover").path / "frame"
-    path.write_bytes(b"old")
-    cluster.kill_nodes("meta-4", "meta-5")
-    roll_back = copy_disk(cluster, "meta-4")
-    cluster.start_node("meta-4")
-    cluster.start_node("meta-5")
-    cluster.wait_until_healthy()
-    gateway_data = cluster.get_node_directory("gateway-0") / "data"
-    flushed_records = {record: record.read_bytes() for record in gateway_data.glob("witness.*")}
-    with open(path, "r+b", buffering=0) as file:
-        # Without the catalog, the stores do not learn of the next commit.
-        cluster.kill_nodes("meta-0", "meta-1", "meta-2", "meta-5")
-        file.write(b"new")
-    cluster.kill_nodes("gateway-0", "meta-3", "meta-4")
-    # As if the gateway had died before its next flush.
-    for record, content in flushed_records.items():
-        record.write_bytes(content)
-    if loses_page_cache:
-        shutil.rmtree(gateway_data / "buffered-witness", ignore_errors=True)
-    roll_back()
-    for name in ["meta-0", "meta-1", "meta-2", "meta-4", "meta-5", "gateway-0"]:
-        cluster.start_node(name)
-    return export_content(cluster, "--gateway", "gateway-1", "--io-timeout", 8)

@@ -47,7 +47,8 @@ def freeze_disk(directory):
 
 
 @pytest.fixture
-def state_disk(tmp_path):
+def state_disk(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
     if os.geteuid() != 0:
         pytest.skip("needs root")
     image, directory = tmp_path / "image", tmp_path / "disk"
@@ -93,8 +94,7 @@ def test_release_mount_outlasts_its_state_disk(fuse, state_disk, create_cluster,
         wait_until(lambda: floor_path.read_bytes() != old_floor, "the new floor is saved")
 
 
-def test_release_floor_outlasts_a_failed_state_disk(fuse, state_disk, create_cluster, tmp_path, monkeypatch, request):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
+def test_release_floor_outlasts_a_failed_state_disk(fuse, state_disk, create_cluster, request):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
     cluster.run("volume", "create", "assets")
     cluster.run("release", "publish", "assets")
