@@ -1,9 +1,12 @@
 """Single faults and calls while two releases run."""
 
 import errno
+import mmap
 import os
 import shutil
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -90,3 +93,30 @@ def test_asynchronous_append_overwrites_nothing_after_a_takeover(shots_cluster, 
         old_client.start()
         write_with_repetition(create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND), file, b"third")
     assert remote_path.read_bytes() == b"first second third"
+
+
+def test_read_into_a_mapping_is_saved_beside_stat_after_a_takeover(shots_cluster, old_client):
+    old_client.start()
+    record_bytes = 4096
+    expected = os.urandom(500 * record_bytes)
+    path = old_client.path / "target"
+    path.write_bytes(bytes(len(expected)))
+    path.with_name("source").write_bytes(expected)
+    is_done = threading.Event()
+
+    def repeat_stat():
+        while not is_done.wait(0.002):
+            path.stat()
+
+    with (open(path.with_name("source"), "rb", 0) as source, open(path, "r+b", 0) as target,
+          mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(1) as executor):
+        stats = executor.submit(repeat_stat)
+        try:
+            for offset in range(0, len(expected), record_bytes):
+                with memoryview(mapping)[offset:offset + record_bytes] as record:
+                    assert os.preadv(source.fileno(), [record], offset) == record_bytes
+                mapping.flush()
+        finally:
+            is_done.set()
+        stats.result()
+    assert (shots_cluster.mount("shots").path / "target").read_bytes() == expected

@@ -20,12 +20,18 @@ struct RequestOrigin {
   // Of a SETATTR with a size: the caller's own truncation, or the kernel's after a failed asynchronous write.
   bool is_of_truncation = false;
   bool is_of_write = false;
+  bool is_of_attribute_change = false;  // Of a REMOVEXATTR: the SETATTR of the same call follows.
 };
 
-// The shared writable mappings into which a thread may be reading.
+struct NodeRange {
+  uint64_t node = 0;  // An inode number, of any file system.
+  ByteRange range;
+};
+
+// The parts of shared writable mappings into which a thread may be reading.
 struct BufferMappings {
-  std::set<uint64_t> nodes;        // Their inode numbers, of any file system.
-  bool are_buffers_known = false;  // Otherwise `nodes` has all of the process's.
+  std::vector<NodeRange> ranges;
+  bool are_buffers_known = false;  // Otherwise `ranges` has all of the process's mappings.
 };
 
 // The request for which a thread waits. It decides which kernel locks the thread can hold.
@@ -110,8 +116,8 @@ class CallerInspector {
   virtual bool MayBeSambaCleanup(pid_t process_id) = 0;
   // The kernel tells a FUSE server nothing about mmap. True also if the thread's mappings are unknown.
   virtual Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) = 0;
-  // For a thread that waits for a direct READ. Empty if its mappings are unknown.
-  virtual Task<BufferMappings> FindReadBufferMappings(pid_t thread_id) = 0;
+  // For a thread that waits for the direct READ of `range`. Empty if its mappings are unknown.
+  virtual Task<BufferMappings> FindReadBufferMappings(pid_t thread_id, ByteRange range) = 0;
 
   // Searches of all processes. This one returns once each runnable thread with `node` open has run or slept.
   virtual Task<> WaitForPreemptedFileUsers(uint64_t node) = 0;

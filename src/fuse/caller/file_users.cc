@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 
 #include "fuse/caller/proc_inspector.h"
@@ -14,16 +15,21 @@
 namespace rowan {
 namespace {
 
-bool MayHaveInodeOpen(pid_t thread_id, InodeId inode) {
+// Those of `inodes` that the thread may have open.
+std::set<InodeId> SelectOpenInodes(pid_t thread_id, const std::set<InodeId>& inodes) {
   const std::string path = fmt::format("/proc/{}/fdinfo", thread_id);
-  const auto is_of_inode = [&](int descriptor) {
+  std::set<InodeId> open_inodes;
+  for (const int descriptor : ListNumericEntries(path)) {
     const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor));
     // A file that is registered with an io_uring needs no descriptor.
-    return ParseStatusField(text, "ino", 10) == std::vector{inode.value()} ||
-           ParseStatusField(text, "UserFiles", 10) > std::vector<uint64_t>{0};
-  };
+    if (ParseStatusField(text, "UserFiles", 10) > std::vector<uint64_t>{0}) return inodes;
+    for (const uint64_t number : ParseStatusField(text, "ino", 10)) {
+      if (inodes.contains(InodeId(number))) open_inodes.insert(InodeId(number));
+    }
+    if (open_inodes.size() == inodes.size()) return inodes;
+  }
   // The list may be another user's, or may have vanished with its thread during the search.
-  return std::ranges::any_of(ListNumericEntries(path), is_of_inode) || access(path.c_str(), R_OK) != 0;
+  return access(path.c_str(), R_OK) != 0 ? inodes : open_inodes;
 }
 
 // The size of that directory is the number of descriptors from Linux 6.2 on.
@@ -32,32 +38,51 @@ bool HasFewerDescriptors(pid_t thread_id, size_t count) {
   return stat(fmt::format("/proc/{}/fd", thread_id).c_str(), &status) == 0 && std::cmp_less(status.st_size, count);
 }
 
-std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
-  std::vector<ThreadProgress> users;
+using UsersByInode = std::map<InodeId, std::vector<ThreadProgress>>;
+
+UsersByInode ListRunnableUsers(const std::set<InodeId>& inodes) {
+  UsersByInode users;
   for (const pid_t process_id : ListNumericEntries("/proc")) {
     const std::vector<pid_t> thread_ids = ListNumericEntries(fmt::format("/proc/{}/task", process_id));
     if (thread_ids.empty() || process_id == getpid()) continue;
     // Each thread and each descriptor costs a read, so the shorter list is searched first.
     const bool checks_descriptors_first = HasFewerDescriptors(thread_ids.back(), thread_ids.size());
-    if (checks_descriptors_first && !MayHaveInodeOpen(thread_ids.back(), inode)) continue;
+    std::set<InodeId> open_inodes;
+    if (checks_descriptors_first) {
+      open_inodes = SelectOpenInodes(thread_ids.back(), inodes);
+      if (open_inodes.empty()) continue;
+    }
     std::vector<ThreadProgress> threads;
     for (const pid_t thread_id : thread_ids) {
       if (ThreadProgress thread(thread_id); thread.HasAdvanced(ReadRunTime(thread_id)) == false) {
         threads.push_back(thread);
       }
     }
-    if (!threads.empty() && (checks_descriptors_first || MayHaveInodeOpen(thread_ids.back(), inode))) {
-      users.insert(users.end(), threads.begin(), threads.end());
-    }
+    if (threads.empty()) continue;
+    if (!checks_descriptors_first) open_inodes = SelectOpenInodes(thread_ids.back(), inodes);
+    for (const InodeId inode : open_inodes) users[inode].insert(users[inode].end(), threads.begin(), threads.end());
   }
   return users;
 }
 
 }  // namespace
 
+// No result can replace that of the scan, so it ignores the timeout.
+Task<Result<std::vector<ProcInspector::FileUsers>>> ProcInspector::ScanForFileUsers(PosixRuntime& runtime,
+                                                                                    std::vector<InodeId> inodes,
+                                                                                    Duration /*timeout*/) {
+  const auto users = std::make_shared<UsersByInode>();
+  const std::set<InodeId> distinct_inodes(inodes.begin(), inodes.end());
+  co_await runtime.RunBlocking([=] { *users = ListRunnableUsers(distinct_inodes); });
+  std::vector<FileUsers> outcomes;
+  outcomes.reserve(inodes.size());
+  for (const InodeId inode : inodes) outcomes.emplace_back((*users)[inode]);
+  co_return outcomes;
+}
+
 Task<> ProcInspector::WaitForPreemptedFileUsers(uint64_t node) {
-  const auto users = std::make_shared<std::vector<ThreadProgress>>();
-  co_await runtime_.RunBlocking([=] { *users = ListRunnableUsers(InodeId(node)); });
+  FileUsers users = co_await user_scans_.Submit(InodeId(node));
+  while (!users.ok()) users = co_await user_scans_.Submit(InodeId(node));
   while (true) {
     std::erase_if(*users, [](ThreadProgress& thread) {
       return thread.HasAdvanced(ReadRunTime(thread.thread_id())).value_or(true);

@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxCallFileCount = 64;
 constexpr size_t kMaxSharedMonitorCount = 4096;
+// A search that has waited this long for an earlier one is submitted again.
+constexpr Duration kUserScanTimeout = 60s;
 
 // Each line of the map has the first id inside the namespace, the first id in the reader's, and a count.
 bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
@@ -27,12 +29,14 @@ bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
 struct Mapping {
   uint64_t start_address = 0;
   uint64_t end_address = 0;
+  uint64_t file_offset = 0;
   uint64_t node = 0;
 };
 
 // Parses the text of /proc/PID/maps. It ignores the device, so another file system's inode may match.
 std::vector<Mapping> ParseSharedWritableMappings(std::string_view maps_text) {
   constexpr size_t kPermissionsIndex = 1;
+  constexpr size_t kOffsetIndex = 2;
   constexpr size_t kInodeIndex = 4;
   std::vector<Mapping> mappings;
   for (const absl::string_view line : absl::StrSplit(absl::string_view(maps_text.data(), maps_text.size()), '\n')) {
@@ -44,6 +48,7 @@ std::vector<Mapping> ParseSharedWritableMappings(std::string_view maps_text) {
     const std::pair<absl::string_view, absl::string_view> addresses = absl::StrSplit(fields.front(), '-');
     if (Mapping mapping; absl::SimpleHexAtoi(addresses.first, &mapping.start_address) &&
                          absl::SimpleHexAtoi(addresses.second, &mapping.end_address) &&
+                         absl::SimpleHexAtoi(fields[kOffsetIndex], &mapping.file_offset) &&
                          absl::SimpleAtoi(fields[kInodeIndex], &mapping.node)) {
       mappings.push_back(mapping);
     }
@@ -51,20 +56,54 @@ std::vector<Mapping> ParseSharedWritableMappings(std::string_view maps_text) {
   return mappings;
 }
 
-BufferMappings ReadBufferMappings(pid_t thread_id) {
+// The file position of the descriptor that is the first argument of the thread's call. A call moves it only at its end.
+std::optional<uint64_t> ReadFilePosition(pid_t thread_id) {
+  const std::vector<std::string> fields = absl::StrSplit(ReadProcessFile(thread_id, "syscall"), ' ');
+  uint32_t descriptor = 0;
+  if (fields.size() < 2 || !absl::SimpleHexAtoi(fields[1], &descriptor)) return std::nullopt;
+  const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor));
+  const std::vector<uint64_t> numbers = ParseStatusField("\n" + text, "pos", 10);
+  return numbers.empty() ? std::nullopt : std::optional(numbers.front());
+}
+
+// The parts of the buffers of `call` that its request for `range` has pinned, or all of them if that is unknown.
+std::vector<iovec> ReadPinnedBuffers(pid_t thread_id, const SystemCall& call, ByteRange range) {
+  std::vector<iovec> buffers = ReadCallBuffers(thread_id, call);
+  const std::optional<uint64_t> call_offset = call.offset ? call.offset : ReadFilePosition(thread_id);
+  if (!call_offset || *call_offset > range.offset) return buffers;
+  uint64_t skipped_bytes = range.offset - *call_offset;
+  std::vector<iovec> parts;
+  for (const iovec& buffer : buffers) {
+    const size_t index = std::min(skipped_bytes, buffer.iov_len);
+    const size_t length = std::min(buffer.iov_len - index, range.length);
+    if (length > 0) parts.push_back({static_cast<char*>(buffer.iov_base) + index, length});
+    skipped_bytes -= index;
+    range.length -= length;
+  }
+  return range.length == 0 ? parts : buffers;
+}
+
+BufferMappings ReadBufferMappings(pid_t thread_id, ByteRange range) {
   const std::vector<Mapping> mappings = ParseSharedWritableMappings(ReadProcessFile(thread_id, "maps"));
   if (mappings.empty()) return {};
   const SystemCall call = ReadSystemCall(thread_id);
   if (call.kind == CallKind::kSplice) return {};
   const std::vector<iovec> buffers =
-      call.kind == CallKind::kRead ? ReadCallBuffers(thread_id, call) : std::vector<iovec>();
+      call.kind == CallKind::kRead ? ReadPinnedBuffers(thread_id, call, range) : std::vector<iovec>();
   BufferMappings result{.are_buffers_known = !buffers.empty()};
   for (const Mapping& mapping : mappings) {
-    const auto overlaps_mapping = [&](const iovec& buffer) {
-      const auto address = reinterpret_cast<uintptr_t>(buffer.iov_base);
-      return address < mapping.end_address && address + buffer.iov_len > mapping.start_address;
+    const auto add_overlap = [&](uint64_t start_address, uint64_t end_address) {
+      start_address = std::max(start_address, mapping.start_address);
+      end_address = std::min(end_address, mapping.end_address);
+      if (start_address >= end_address) return;
+      result.ranges.push_back(
+          {mapping.node, {mapping.file_offset + start_address - mapping.start_address, end_address - start_address}});
     };
-    if (buffers.empty() || std::ranges::any_of(buffers, overlaps_mapping)) result.nodes.insert(mapping.node);
+    if (buffers.empty()) add_overlap(0, UINT64_MAX);
+    for (const iovec& buffer : buffers) {
+      const auto address = reinterpret_cast<uintptr_t>(buffer.iov_base);
+      add_overlap(address, address + buffer.iov_len);
+    }
   }
   return result;
 }
@@ -75,6 +114,8 @@ ProcInspector::ProcInspector(PosixRuntime& runtime)
     : runtime_(runtime),
       entry_scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
                    std::bind_front(ScanForEntries, std::ref(runtime))),
+      user_scans_(runtime, {.max_in_flight = 1, .max_batch_cost = SIZE_MAX, .timeout = kUserScanTimeout},
+                  std::bind_front(ScanForFileUsers, std::ref(runtime))),
       call_files_(kMaxCallFileCount),
       process_monitors_(kMaxSharedMonitorCount) {}
 
@@ -133,8 +174,8 @@ Task<std::optional<uint64_t>> ProcInspector::CountWriteCalls(pid_t thread_id) {
   return CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadWriteCallCount(thread_id); });
 }
 
-Task<BufferMappings> ProcInspector::FindReadBufferMappings(pid_t thread_id) {
-  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadBufferMappings(thread_id); });
+Task<BufferMappings> ProcInspector::FindReadBufferMappings(pid_t thread_id, ByteRange range) {
+  return CallOnWorker(runtime_, kInspectionTimeout, [=] { return ReadBufferMappings(thread_id, range); });
 }
 
 }  // namespace rowan

@@ -5,6 +5,7 @@
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/exit_listener.h"
 #include "fuse/caller/signal_tracer.h"
+#include "fuse/caller/thread_progress.h"
 #include "runtime/batcher.h"
 #include "runtime/process_status.h"
 #include "runtime/worker_call.h"
@@ -52,24 +53,28 @@ class ProcInspector final : public CallerInspector {
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) override;
   bool MayBeSambaCleanup(pid_t process_id) override;
   Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) override;
-  Task<BufferMappings> FindReadBufferMappings(pid_t thread_id) override;
+  Task<BufferMappings> FindReadBufferMappings(pid_t thread_id, ByteRange range) override;
   Task<> WaitForPreemptedFileUsers(uint64_t node) override;
   Task<bool> IsEntryBusy(EntryName entry) override;
 
  private:
   class PidfdMonitor;
+  using FileUsers = Result<std::vector<ThreadProgress>>;
 
   // For an exiting thread. False only if no signal that could make a program fail has reached its process.
   bool MayHaveHandledSignal(pid_t thread_id);
   void RecordFailedExit(pid_t process_id, int wait_status);
   static Task<Result<std::vector<Result<bool>>>> ScanForEntries(PosixRuntime& runtime, std::vector<EntryName> entries,
                                                                 Duration timeout);
+  static Task<Result<std::vector<FileUsers>>> ScanForFileUsers(PosixRuntime& runtime, std::vector<InodeId> inodes,
+                                                               Duration timeout);
   // Empty unless a short poll finds the thread asleep.
   std::optional<SystemCall> TryReadTransferCall(pid_t thread_id);
 
   PosixRuntime& runtime_;
   dev_t device_number_ = 0;                       // Of the mount.
   Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
+  Batcher<InodeId, FileUsers> user_scans_;        // The same.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
   LruCache<pid_t, std::weak_ptr<PidfdMonitor>> process_monitors_;
   SignalTracer termination_signals_;

@@ -95,7 +95,10 @@ Status DeviceConnection::Mount() {
   if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
     for (const auto& [name, value] : *inherited_options) {
       if (fixed_options[name] == value) continue;
-      if (name == kCapabilitiesOptionName && AreFormerCapabilities(value, options().capabilities)) continue;
+      if (name == kCapabilitiesOptionName && AreFormerCapabilities(value, options().capabilities)) {
+        pinned_pages().ExpectAutomaticDrops();
+        continue;
+      }
       return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
                        fixed_options[name], options().mount_point);
     }
@@ -141,7 +144,7 @@ Task<> DeviceConnection::InvalidateContent(uint64_t node, ByteRange range) {
   Task<> drop = SendNotification([node, range](fuse_session* library) {
     fuse_lowlevel_notify_inval_inode(library, node, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
   });
-  return pinned_pages().RunDrop(node, std::move(drop));
+  return pinned_pages().RunDrop(node, range, std::move(drop));
 }
 
 Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> notify) {

@@ -32,6 +32,14 @@ std::string CopySetAttributes(std::string_view request) {
   return message;
 }
 
+// The node whose attributes the kernel compares with those of the reply `parts`, or 0.
+uint64_t FindNodeOfAttributes(const fuse_in_header& header, std::span<const iovec> parts) {
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->error != 0) return 0;
+  if (header.opcode == FUSE_GETATTR) return header.nodeid;
+  const bool has_entry = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_LINK || header.opcode == FUSE_CREATE;
+  return has_entry ? static_cast<const fuse_entry_out*>(parts[1].iov_base)->nodeid : 0;
+}
+
 }  // namespace
 
 Status FuseConnection::Attach(MountedFileSystem& file_system, int descriptor) {
@@ -114,8 +122,12 @@ ssize_t FuseConnection::WriteReply(int descriptor, iovec* parts, int part_count,
 }
 
 void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
-  const auto entry = requests_.extract(id);
-  if (entry.empty()) return;  // libfuse's own answer to an INTERRUPT.
+  const auto found = requests_.find(id);
+  if (found == requests_.end()) return;  // libfuse's own answer to an INTERRUPT.
+  const fuse_in_header& header = found->second.header;
+  pinned_pages_.RecordAttributeReply(FindNodeOfAttributes(header, parts));
+  if (header.opcode == FUSE_FSYNC) pinned_pages_.RecordReply(static_cast<pid_t>(header.pid));
+  const auto entry = requests_.extract(found);
   const Request& request = entry.mapped();
   if (const auto patch = std::exchange(patch_next_reply_, nullptr)) patch(parts.back());
   if (!options_.is_read_only) {

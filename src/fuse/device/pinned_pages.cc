@@ -1,5 +1,7 @@
 #include "fuse/device/pinned_pages.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace rowan {
@@ -8,37 +10,69 @@ namespace {
 constexpr size_t kMaxThreadCount = 4096;
 // Most hidden calls have other buffers, so they are refused only for a drop that is this recent.
 constexpr Duration kMaxHiddenPinDuration = 1s;
+// Per file. Older ones are merged.
+constexpr size_t kMaxDropCount = 64;
+constexpr Duration kAttributeReplyTimeout = 1s;
+
+uint64_t GetEndOffset(ByteRange range) { return range.offset + range.length; }
+
+// The whole pages that a notification for `range` drops.
+ByteRange ExpandToPages(ByteRange range) {
+  const uint64_t page_bytes = getpagesize();
+  const uint64_t offset = range.offset / page_bytes * page_bytes;
+  if (range.length == 0) return {offset, UINT64_MAX - offset};
+  return {offset, (GetEndOffset(range) - offset + page_bytes - 1) / page_bytes * page_bytes};
+}
+
+bool HasOverlap(ByteRange left, ByteRange right) {
+  return left.offset < GetEndOffset(right) && right.offset < GetEndOffset(left);
+}
 
 }  // namespace
 
 PinnedPages::PinnedPages(Kernel& kernel) : kernel_(kernel), thread_drop_counts_(kMaxThreadCount) {}
 
-Task<> PinnedPages::RunDrop(uint64_t node, Task<> drop) {
-  const auto file = files_.find(node);
-  if (file == files_.end()) co_return co_await drop;
-  ++file->second.running_drop_count;
-  ++running_drop_count_;
+Task<> PinnedPages::RunDrop(uint64_t node, ByteRange range, Task<> drop) {
+  if (!files_.contains(node)) co_return co_await drop;
+  const auto pages = running_drops_.insert(running_drops_.end(), {node, ExpandToPages(range)});
   const Future<bool> finished;
-  drops_.Spawn(TrackDrop(node, std::move(drop), finished));
+  drops_.Spawn(TrackDrop(pages, std::move(drop), finished));
   co_await finished.Get();
 }
 
-Task<> PinnedPages::TrackDrop(uint64_t node, Task<> drop, Future<bool> finished) {
+Task<> PinnedPages::TrackDrop(std::list<NodeRange>::iterator pages, Task<> drop, Future<bool> finished) {
   co_await drop;
-  --running_drop_count_;
-  // The file may have been removed and added again.
-  if (const auto file = files_.find(node); file != files_.end() && file->second.running_drop_count > 0) {
-    --file->second.running_drop_count;
-  }
-  RecordDrop(node);
+  AddDrop(pages->node, pages->range, &File::drops);
+  running_drops_.erase(pages);
   finished.Set(true);
 }
 
-void PinnedPages::RecordDrop(uint64_t node) {
+void PinnedPages::AddDrop(uint64_t node, ByteRange range, std::deque<Drop> File::* history) {
   const auto file = files_.find(node);
   if (file == files_.end()) return;
-  file->second.last_drop_number = ++drop_count_;
-  file->second.last_drop_time = kernel_.runtime().Now();
+  std::deque<Drop>& drops = file->second.*history;
+  drops.push_back({range, ++drop_count_, kernel_.runtime().Now()});
+  if (drops.size() <= kMaxDropCount) return;
+  const uint64_t offset = std::min(drops[0].range.offset, drops[1].range.offset);
+  drops[1].range = {offset, std::max(GetEndOffset(drops[0].range), GetEndOffset(drops[1].range)) - offset};
+  drops.pop_front();
+}
+
+void PinnedPages::RecordAttributeReply(uint64_t node) {
+  if (!has_automatic_drops_ || !files_.contains(node)) return;
+  attribute_replies_.try_emplace(node, kernel_).first->second.AddCurrentReply({.is_extension = true});
+}
+
+void PinnedPages::RecordWriteBack(uint64_t node, ByteRange range) {
+  if (has_automatic_drops_) AddDrop(node, ExpandToPages(range), &File::write_backs);
+}
+
+void PinnedPages::UpdateAttributeReplies() {
+  for (auto replies = attribute_replies_.begin(); replies != attribute_replies_.end();) {
+    files_.at(replies->first).attribute_reply_number = ++drop_count_;
+    replies->second.RemoveAppliedReplies();
+    replies = replies->second.empty() ? attribute_replies_.erase(replies) : std::next(replies);
+  }
 }
 
 void PinnedPages::RecordDroppingReply(uint64_t node, pid_t thread_id) {
@@ -52,7 +86,7 @@ void PinnedPages::RecordReply(pid_t thread_id) {
   if (thread_id != 0 && !files_.empty()) thread_drop_counts_.Insert(thread_id, drop_count_);
 }
 
-PinnedPages::Read PinnedPages::BeginRead(pid_t thread_id) {
+PinnedPages::Read PinnedPages::BeginRead(pid_t thread_id, ByteRange range) {
   uint64_t* const drop_count = thread_drop_counts_.Find(thread_id);
   // The thread's own drops have preceded this read, but may follow the start of others.
   for (auto replies = dropping_replies_.begin(); replies != dropping_replies_.end();) {
@@ -66,7 +100,7 @@ PinnedPages::Read PinnedPages::BeginRead(pid_t thread_id) {
     if (is_current) *drop_count = drop_count_;
     replies = dropping_replies_.erase(replies);
   }
-  return {thread_id, drop_count != nullptr ? *drop_count : 0, kernel_.runtime().Now()};
+  return {thread_id, range, drop_count != nullptr ? *drop_count : 0, kernel_.runtime().Now()};
 }
 
 Task<Status> PinnedPages::CheckRead(Read read) {
@@ -76,22 +110,40 @@ Task<Status> PinnedPages::CheckRead(Read read) {
     replies->second.RemoveAppliedReplies();
     replies = replies->second.empty() ? dropping_replies_.erase(replies) : std::next(replies);
   }
+  UpdateAttributeReplies();
   BufferMappings mappings;
-  if (running_drop_count_ > 0 || drop_count_ > read.drop_count) {
-    mappings = co_await kernel_.inspector().FindReadBufferMappings(read.thread_id);
+  if (!running_drops_.empty() || drop_count_ > read.drop_count) {
+    mappings = co_await kernel_.inspector().FindReadBufferMappings(read.thread_id, read.range);
+  }
+  // Only a reply that has been applied is certain to have sent its write-backs.
+  const auto has_attribute_reply = [&](const NodeRange& buffer) { return attribute_replies_.contains(buffer.node); };
+  const TimePoint deadline = kernel_.runtime().Now() + kAttributeReplyTimeout;
+  while (std::ranges::any_of(mappings.ranges, has_attribute_reply) && kernel_.runtime().Now() < deadline) {
+    co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
+    UpdateAttributeReplies();
   }
   RecordReply(read.thread_id);
   // The kernel must have the data before a later drop begins.
   kernel_.WatchCurrentReply();
-  const auto may_have_lost_pages = [&](uint64_t node) {
-    const auto found = files_.find(node);
-    if (found == files_.end()) return false;
-    const File& file = found->second;
-    return file.running_drop_count > 0 ||
-           (file.last_drop_number > read.drop_count &&
-            (mappings.are_buffers_known || file.last_drop_time > read.arrival_time - kMaxHiddenPinDuration));
+  const bool is_refused = std::ranges::any_of(mappings.ranges, [&](const NodeRange& buffer) {
+    return has_attribute_reply(buffer) || MayHaveLostPages(read, buffer, mappings.are_buffers_known);
+  });
+  co_return is_refused ? MakeError(ErrorCode::kInterrupted) : Status{};
+}
+
+bool PinnedPages::MayHaveLostPages(const Read& read, const NodeRange& buffer, bool is_buffer_known) const {
+  const auto found = files_.find(buffer.node);
+  if (found == files_.end()) return false;
+  const File& file = found->second;
+  const auto is_of_buffer = [&](const NodeRange& pages) {
+    return pages.node == buffer.node && HasOverlap(pages.range, buffer.range);
   };
-  co_return std::ranges::any_of(mappings.nodes, may_have_lost_pages) ? MakeError(ErrorCode::kInterrupted) : Status{};
+  const auto may_follow_pin = [&](const Drop& drop) {
+    return drop.number > read.drop_count && HasOverlap(drop.range, buffer.range) &&
+           (is_buffer_known || drop.end_time > read.arrival_time - kMaxHiddenPinDuration);
+  };
+  return std::ranges::any_of(running_drops_, is_of_buffer) || std::ranges::any_of(file.drops, may_follow_pin) ||
+         (file.attribute_reply_number > read.drop_count && std::ranges::any_of(file.write_backs, may_follow_pin));
 }
 
 }  // namespace rowan

@@ -1,9 +1,11 @@
 // The kernel pins the caller's buffer before it sends a direct READ. If that buffer lies in a shared mapping, an
 // invalidation of the mapped file still removes its pages from the cache, and the reply then fills pages that are never
 // written back. No request shows when the pages were pinned, so a READ is refused, and its caller repeats it, if its
-// buffer may be in a file whose pages have been dropped since the thread's previous reply.
+// buffer may be in pages that have been dropped since the thread's previous reply.
 #pragma once
 
+#include <deque>
+#include <list>
 #include <map>
 
 #include "base/lru_cache.h"
@@ -18,6 +20,7 @@ class PinnedPages {
   // What a READ knows at its arrival.
   struct Read {
     pid_t thread_id = 0;
+    ByteRange range;
     uint64_t drop_count = 0;  // Of the drops that had ended before the thread could pin its buffer.
     TimePoint arrival_time;
   };
@@ -29,34 +32,53 @@ class PinnedPages {
   void RemoveFile(uint64_t node) {
     files_.erase(node);
     dropping_replies_.erase(node);
+    attribute_replies_.erase(node);
   }
-  // `drop` continues if the caller is cancelled, as its notification does.
-  Task<> RunDrop(uint64_t node, Task<> drop);
+  // `drop` continues if the caller is cancelled, as its notification does. An empty `range` has no end.
+  Task<> RunDrop(uint64_t node, ByteRange range, Task<> drop);
   // For pages that the kernel drops itself.
-  void RecordDrop(uint64_t node);
+  void RecordDrop(uint64_t node) { AddDrop(node, {0, UINT64_MAX}, &File::drops); }
   // Call it before the reply to a write or copy, whose thread drops the pages of its range when it next runs.
   void RecordDroppingReply(uint64_t node, pid_t thread_id);
   // Call it before the reply to a request for which the thread has pinned nothing.
   void RecordReply(pid_t thread_id);
 
-  Read BeginRead(pid_t thread_id);
+  // For a connection with FUSE_CAP_AUTO_INVAL_DATA, where any reply with attributes may make its thread drop all pages.
+  // Pinning dirties a page, so only one that has been written back since can be lost that way.
+  void ExpectAutomaticDrops() { has_automatic_drops_ = true; }
+  // Call it before a reply with the attributes of `node`.
+  void RecordAttributeReply(uint64_t node);
+  void RecordWriteBack(uint64_t node, ByteRange range);
+
+  Read BeginRead(pid_t thread_id, ByteRange range);
   // Call it right before the reply. kInterrupted if that reply might be lost.
   Task<Status> CheckRead(Read read);
 
  private:
+  struct Drop {
+    ByteRange range;
+    uint64_t number = 0;
+    TimePoint end_time;
+  };
   struct File {
-    size_t running_drop_count = 0;
-    uint64_t last_drop_number = 0;
-    TimePoint last_drop_time = TimePoint::min();
+    std::deque<Drop> drops;        // In ascending order.
+    std::deque<Drop> write_backs;  // The same, with `has_automatic_drops_`.
+    // From the sequence of the drops: a reply with attributes may have been applied until then.
+    uint64_t attribute_reply_number = 0;
   };
 
-  Task<> TrackDrop(uint64_t node, Task<> drop, Future<bool> finished);
+  Task<> TrackDrop(std::list<NodeRange>::iterator pages, Task<> drop, Future<bool> finished);
+  void AddDrop(uint64_t node, ByteRange range, std::deque<Drop> File::* history);
+  void UpdateAttributeReplies();
+  bool MayHaveLostPages(const Read& read, const NodeRange& buffer, bool is_buffer_known) const;
 
   Kernel& kernel_;
   std::map<uint64_t, File> files_;
-  std::map<uint64_t, PendingReplies> dropping_replies_;  // By node.
+  std::map<uint64_t, PendingReplies> dropping_replies_;   // By node.
+  std::map<uint64_t, PendingReplies> attribute_replies_;  // By node.
+  bool has_automatic_drops_ = false;
   uint64_t drop_count_ = 0;
-  size_t running_drop_count_ = 0;
+  std::list<NodeRange> running_drops_;
   LruCache<pid_t, uint64_t> thread_drop_counts_;
   TaskGroup drops_;
 };

@@ -89,7 +89,7 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
     }
     co_return MakeError(ErrorCode::kNotSupported);
   }
-  const PinnedPages::Read read = connection().pinned_pages().BeginRead(part.thread_id);
+  const PinnedPages::Read read = connection().pinned_pages().BeginRead(part.thread_id, part.range);
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
                                                                           : ReadFully(part.inode.value(), part.range)));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
@@ -158,6 +158,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
   WriteData write{.inode = part.inode, .offset = part.range.offset};
   // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
   if (file.writepage) {
+    connection().pinned_pages().RecordWriteBack(nodes_.GetNode(part.inode), part.range);
     const auto open_file = FindOpenFile(node);
     ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
   } else {
@@ -188,7 +189,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
 }
 
 // A request shows the handle's O_APPEND, but not the RWF_APPEND or RWF_NOAPPEND of one call. The kernel gives an append
-// the offset of its own file size, so the call is examined only if its offset and its handle's flag may disagree.
+// the offset of its own file size, so a call without O_APPEND is examined only if it may have that offset.
 Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool is_deferred, Buffer data) {
   const auto open_file = FindOpenFile(write.inode.value());
   const pid_t thread_id = part.thread_id;
@@ -202,7 +203,7 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
     write_at_end.expected_size = write.offset;
     status = co_await open_file->Write(thread_id, write_at_end, data, is_deferred);
   }
-  if (status.code == ErrorCode::kConflict && may_be_at_end != write.is_append) {
+  if (status.code == ErrorCode::kConflict && (may_be_at_end || has_append_handle)) {
     const SystemCall call = co_await inspector().FindSystemCall(thread_id, WaitingRequest::kTransfer);
     if (call.kind == CallKind::kWrite && (call.flags & (RWF_APPEND | kNoAppendFlag)) != 0) {
       write.is_append = (call.flags & RWF_APPEND) != 0;

@@ -1,0 +1,12 @@
+# `RWF_NOAPPEND` at an outdated size appended
+
+Found by an independent model-run test of live mounts.
+
+Cause: A write on an `O_APPEND` handle was inspected only if its offset differed from the kernel's size. After another host's
+append, that size is an offset inside the file.
+
+Fix: Every write on such a handle is inspected. A conditional commit would have doubled the commits of contended appends.
+
+Cost: One read of `/proc` per append. A call that is not visible still appends.
+
+Test: `test_noappend_flag_holds_at_the_size_before_another_hosts_append`.
