@@ -67,7 +67,7 @@ Task<Result<Attributes>> AttributeResolver::AnswerLookup(Caller& caller, LookupQ
     found = co_await reader_.RunQuery(GetAttributesQuery{found->inode});
   }
   if (thread_id == 0) {
-    if (found.ok() && co_await MayBeHiddenRenameRace(name, found->inode, start_time, may_be_cached)) {
+    if (found.ok() && co_await MayBeHiddenRenameRace(caller.user_id(), name, found->inode, start_time, may_be_cached)) {
       co_return MakeError(ErrorCode::kStale);
     }
     co_return found;
@@ -116,7 +116,7 @@ Task<bool> AttributeResolver::IsRenameRace(pid_t thread_id) {
 
 // Any lookup of an inode that such a caller has just found under another name may be a rename's. It is refused so that
 // the kernel repeats the call, which it does only once.
-Task<bool> AttributeResolver::MayBeHiddenRenameRace(Name name, InodeId inode, TimePoint start_time,
+Task<bool> AttributeResolver::MayBeHiddenRenameRace(uid_t user_id, Name name, InodeId inode, TimePoint start_time,
                                                     bool may_be_cached) {
   const auto is_recent = [start_time](const HiddenLookup* lookup) {
     return lookup != nullptr && start_time < lookup->time + kMaxRenameLookupInterval;
@@ -131,14 +131,23 @@ Task<bool> AttributeResolver::MayBeHiddenRenameRace(Name name, InodeId inode, Ti
   const TimePoint parent_refusal_time = parent != nullptr ? parent->refusal_time : TimePoint::min();
   const HiddenLookup* const previous = hidden_lookups_.Find(inode);
   const TimePoint refusal_time = std::max(parent_refusal_time, previous ? previous->refusal_time : TimePoint::min());
-  // A lookup from before the refusal of an ancestor is not part of the repeated call, which has no attempt left.
-  if (is_recent(previous) && previous->name != name && previous->time >= parent_refusal_time) {
+  if (is_recent(previous) && previous->name == name && previous->refusal_time == previous->time) {
+    last_hidden_repetition_ = {user_id, previous->refusal_time, runtime_.Now()};
+  }
+  // A lookup from before a refusal is not part of the repeated call, which has no attempt left. That call is taken to
+  // be this one if the refusal was of an ancestor, or if this user's repetition has been answered before `start_time`.
+  const HiddenRepetition& repetition = last_hidden_repetition_;
+  const bool follows_repetition = repetition.user_id == user_id && repetition.reply_time <= start_time;
+  const TimePoint call_start_time =
+      std::max(parent_refusal_time, follows_repetition ? repetition.refusal_time : TimePoint::min());
+  if (is_recent(previous) && previous->name != name && previous->time >= call_start_time) {
     const Result<Attributes> source = co_await reader_.RunQuery(std::apply(MakePathLookup, previous->name));
     is_refused = !source.ok() || source->inode != inode;
   }
-  hidden_lookups_.Insert(inode, {name, runtime_.Now(), is_refused ? runtime_.Now() : refusal_time});
+  const TimePoint now = runtime_.Now();
+  hidden_lookups_.Insert(inode, {name, now, is_refused ? now : refusal_time});
   // With the kernel's cache, no permission check need precede the repeated call, which must not be refused.
-  if (is_refused && may_be_cached && !uses_kernel_cache_) hidden_refusals_.Insert(name.first, {name, runtime_.Now()});
+  if (is_refused && may_be_cached && !uses_kernel_cache_) hidden_refusals_.Insert(name.first, {name, now});
   co_return is_refused;
 }
 

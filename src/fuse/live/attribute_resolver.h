@@ -64,6 +64,13 @@ class AttributeResolver {
     TimePoint refusal_time = TimePoint::min();  // Of the last refused lookup of the inode or of an ancestor.
   };
 
+  // A refused lookup of a caller without a thread id that the kernel has sent again.
+  struct HiddenRepetition {
+    uid_t user_id = 0;
+    TimePoint refusal_time = TimePoint::min();
+    TimePoint reply_time = TimePoint::min();
+  };
+
   // The reference is valid until the next suspension.
   Thread& GetThread(pid_t thread_id);
   // Sets `will_repeat` if the kernel is certain to send `lookup` again in this call.
@@ -73,7 +80,7 @@ class AttributeResolver {
   Task<Result<Attributes>> FetchFileAttributes(pid_t thread_id, InodeId inode);
   Task<bool> IsRenameRace(pid_t thread_id);
   // As IsRenameRace, for a caller without a thread id. The lookup of `name` has arrived at `start_time`.
-  Task<bool> MayBeHiddenRenameRace(Name name, InodeId inode, TimePoint start_time, bool may_be_cached);
+  Task<bool> MayBeHiddenRenameRace(uid_t user_id, Name name, InodeId inode, TimePoint start_time, bool may_be_cached);
   void RecordInode(const Name& name, InodeId inode);
 
   Runtime& runtime_;
@@ -91,6 +98,7 @@ class AttributeResolver {
   // By directory, the name whose refused revalidation the kernel follows with a lookup, and no permission check
   // between.
   LruCache<InodeId, HiddenLookup> hidden_refusals_;
+  HiddenRepetition last_hidden_repetition_;
   TaskGroup lease_requests_;
 };
 
