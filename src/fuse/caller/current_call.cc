@@ -79,7 +79,8 @@ RequestOrigin ReadRequestOrigin(pid_t thread_id) {
           .is_of_renamed_entry = (has("do_renameat2") || has("filename_renameat2")) &&
                                  (has("lookup_one_qstr_excl") || has("__lookup_hash")) && !has("ovl_lookup"),
           .is_of_truncation = has("do_truncate"),
-          .is_of_write = std::ranges::any_of(kWriteFunctions, has)};
+          .is_of_write = std::ranges::any_of(kWriteFunctions, has),
+          .is_of_attribute_change = has("fuse_do_setattr")};
 }
 
 }  // namespace

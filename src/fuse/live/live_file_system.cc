@@ -279,6 +279,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
                        .sets_access_time_to_now = has(FUSE_SET_ATTR_ATIME_NOW),
                        .sets_modification_time_to_now = has(FUSE_SET_ATTR_MTIME_NOW),
                        .is_open_for_writing = has(FUSE_SET_ATTR_SIZE) && file.fh != 0};
+  const bool removes_capabilities = privileges_.TakeDeferredRemoval(fuse_req_ctx(request)->pid, change.inode);
   // A kernel that checks permissions adds a mode to a truncation, but leaves the setgid bit in it too often.
   if (has(FUSE_SET_ATTR_MODE) && !has(FUSE_SET_ATTR_SIZE)) change.mode = values.st_mode & ALLPERMS;
   if (has(FUSE_SET_ATTR_UID)) change.user_id = values.st_uid;
@@ -305,6 +306,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
       ROWAN_CO_ASSIGN_OR_RETURN(unchanged_file,
                                 co_await page_cache_.CheckTruncation(change.inode, *change.size, caller.thread_id()));
     }
+    if (removes_capabilities) ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.RemoveCapabilities(change.inode));
     if (!unchanged_file) {
       ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
     }
@@ -317,6 +319,9 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     WatchReply(watcher_, connection(), kernel_permissions_, attributes, update_count);
   } else {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await CommitAttributes(request, change));
+  }
+  if (removes_capabilities && !change.size) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.RemoveCapabilities(change.inode));
   }
   if (change.clears_privilege_bits && (attributes.mode & S_ISGID) != 0) {
     ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));
@@ -403,6 +408,12 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
 }
 
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {
+  if (Caller caller = GetCaller(request);
+      name == kCapabilityXattrName && caller.is_squashed() &&
+      (co_await inspector().FindRequestOrigin(caller.thread_id())).is_of_attribute_change) {
+    privileges_.DeferRemoval(caller.thread_id(), InodeId(node));
+    co_return ReplySuccess(request);
+  }
   const bool is_acl = IsAclName(name);
   const auto result =
       co_await Mutate(request, SetXattr{.inode = InodeId(node), .name = std::move(name), .mode = XattrMode::kRemove});

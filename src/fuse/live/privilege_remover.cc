@@ -6,6 +6,7 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxFileCount = 4096;
+constexpr size_t kMaxThreadCount = 4096;
 
 // On a squashed host the servers refuse these removals, which must not make the file unwritable.
 Status IgnoreRefusal(const Status& status) {
@@ -18,7 +19,20 @@ bool ClearsPrivilegeBits(Caller& caller, const Attributes& file) {
 
 }  // namespace
 
-PrivilegeRemover::PrivilegeRemover(VolumeClient& client) : client_(client), checked_versions_(kMaxFileCount) {}
+PrivilegeRemover::PrivilegeRemover(VolumeClient& client)
+    : client_(client), checked_versions_(kMaxFileCount), deferred_removals_(kMaxThreadCount) {}
+
+bool PrivilegeRemover::TakeDeferredRemoval(pid_t thread_id, InodeId inode) {
+  const InodeId* const deferred_inode = deferred_removals_.Find(thread_id);
+  const bool is_deferred = deferred_inode != nullptr && *deferred_inode == inode;
+  deferred_removals_.Erase(thread_id);
+  return is_deferred;
+}
+
+Task<Status> PrivilegeRemover::RemoveCapabilities(InodeId inode) {
+  const SetXattr removal{.inode = inode, .name = kCapabilityXattrName, .mode = XattrMode::kRemove};
+  co_return IgnoreRefusal((co_await client_.Mutate(removal)).status());
+}
 
 Task<bool> PrivilegeRemover::HasCapabilities(Attributes file) {
   const Version* checked_version = checked_versions_.Find(file.inode);
@@ -30,8 +44,7 @@ Task<bool> PrivilegeRemover::HasCapabilities(Attributes file) {
 
 Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes file) {
   if (file.has_xattrs && co_await HasCapabilities(file)) {
-    const SetXattr removal{.inode = file.inode, .name = kCapabilityXattrName, .mode = XattrMode::kRemove};
-    ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(removal)).status()));
+    ROWAN_CO_RETURN_IF_ERROR(co_await RemoveCapabilities(file.inode));
   }
   co_return ClearsPrivilegeBits(caller, file);
 }

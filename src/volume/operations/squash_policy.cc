@@ -25,7 +25,11 @@ class SquashPolicy {
   // As with fs.protected_hardlinks.
   Status Restrict(CreateLink& link) {
     ROWAN_RETURN_IF_ERROR(CheckAccess(link.directory, kChangeEntryBits));
-    if (CheckOwner(link.inode).ok() || CheckAccess(link.inode, kLinkSourceBits).ok()) return {};
+    if (CheckOwner(link.inode).ok()) return {};
+    const auto source = FindAttributes(link.inode);
+    const bool is_protected = feature_version_ >= kFeatureVersion4 && source &&
+                              (!S_ISREG(source->mode) || (source->mode & GetPrivilegeBits(source->mode)) != 0);
+    if (!is_protected && CheckAccess(link.inode, kLinkSourceBits).ok()) return {};
     return MakeSquashError(ErrorCode::kNotPermitted, link.inode);
   }
 
