@@ -12,12 +12,13 @@ class TargetSpaceMonitor {
  public:
   TargetSpaceMonitor(NodeContext context, GroupId target);
 
-  // Counts `byte_count` more bytes as copied. kNoSpace if the copy must stop. A member that has never answered, such as
-  // one that is down or of an earlier release, does not stop it.
-  Status RecordCopiedBytes(uint64_t byte_count);
+  // Counts `byte_count` more bytes as copied, and waits while a member lacks space. Fails with kMoveCancelledMessage if
+  // that lasts. A member that is down or of an earlier release does not count.
+  Task<Status> WaitForSpace(uint64_t byte_count);
 
  private:
   Task<> PollMember(Address address);
+  Status CheckSpace() const;
 
   NodeContext context_;
   uint64_t copied_bytes_ = 0;

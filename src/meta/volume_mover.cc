@@ -57,8 +57,8 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
     if (const Status status = co_await CopyVolume(page); !status.ok()) {
       // The target has superseded all earlier attempts, and only the last page of this one activates it.
       std::ignore = co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw});
-      if (status.code != ErrorCode::kNoSpace) co_return status;
-      LogWarning("cancelling the move of volume {} to shard {}: {}", request.volume, request.target, status);
+      if (!status.message.ends_with(kMoveCancelledMessage)) co_return status;
+      LogWarning("moving volume {} to shard {} failed: {}", request.volume, request.target, status);
       co_return co_await CancelMove(request);
     }
     if (shard_.state().migrations().IsPrepared(request.volume)) {
@@ -119,7 +119,7 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
     page.changes = std::move(exported.changes);
     is_complete = is_frozen && exported.backlog_count == 0;
     ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page, is_frozen ? kFrozenPageTimeout : kPageTimeout));
-    if (!is_frozen) ROWAN_CO_RETURN_IF_ERROR(target_space.RecordCopiedBytes(CountBytes(page.changes)));
+    if (!is_frozen) ROWAN_CO_RETURN_IF_ERROR(co_await target_space.WaitForSpace(CountBytes(page.changes)));
     if (is_frozen || exported.is_scanning) continue;
     if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
     if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {
