@@ -7,6 +7,8 @@ append, that size is an offset inside the file.
 
 Fix: Every write on such a handle is inspected. A conditional commit would have doubled the commits of contended appends.
 
-Cost: One read of `/proc` per append. A call that is not visible still appends.
+Cost: One read of `/proc` per append.
 
 Test: `test_noappend_flag_holds_at_the_size_before_another_hosts_append`.
+
+Still open for a call that is not visible: no field of a WRITE has the flags of its call (`test_noappend_flag_of_a_hidden_call_holds`).

@@ -11,3 +11,6 @@ without privilege bits, as `fs.protected_hardlinks` does.
 
 Tests: `test_squashed_root_removes_capabilities_only_with_a_permitted_call` and
 `test_squashed_root_cannot_link_another_users_privileged_file`.
+
+Still open without the stack, because the request equals that of `removexattr`
+(`test_refused_call_keeps_capabilities_on_a_mount_that_cannot_read_stacks`).

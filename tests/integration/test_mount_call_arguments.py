@@ -200,3 +200,25 @@ def test_squashed_root_cannot_link_another_users_privileged_file(squashed_paths)
             os.link(squashed_path, squashed_path.with_name("link"))
     path.chmod(0o777)
     os.link(squashed_path, squashed_path.with_name("link"))
+
+
+@requires_root
+@pytest.mark.xfail(reason="client4-10: a WRITE lacks the flags of its call", raises=AssertionError)
+def test_noappend_flag_of_a_hidden_call_holds(namespaced_mounts):  # noqa: F811
+    test_noappend_flag_holds_at_the_size_before_another_hosts_append(namespaced_mounts)
+
+
+@requires_root
+@pytest.mark.xfail(reason="client4-6: a hidden REMOVEXATTR is applied at once", raises=AssertionError)
+def test_refused_call_keeps_capabilities_on_a_mount_that_cannot_read_stacks(shots_cluster):
+    path = shots_cluster.mount("shots").path / "file"
+    config = Path(shots_cluster.run_json("access", "issue", "host", shots_cluster.root / "host")["config"])
+    shots_cluster.run("access", "grant", "host", "--volume", "shots", "--write", "--root-squash")
+    client = shots_cluster.mount("shots", config=config)
+    client.command_prefix = ("setpriv", "--bounding-set", "-sys_ptrace")
+    client.start()
+    path.write_text("old")
+    set_privileges(path, NOBODY_ID, 0o555)
+    with pytest.raises(PermissionError):
+        os.truncate(client.path / "file", 0)
+    assert os.listxattr(path) == [CAPABILITY_NAME]
