@@ -1,6 +1,8 @@
 // Decides from the stores' fill how fast a shard's periodic compaction runs, and whether it has fallen behind.
 #pragma once
 
+#include <set>
+
 #include "rpc/schema/store_fills.h"
 #include "volume/shard/shard_garbage.h"
 
@@ -41,7 +43,7 @@ class CompactionPacer {
   // space.
   bool IsSpaceRunningOut() const { return store_fill_ >= (growing_report_count_ > 0 ? kEagerStoreFill : 0.95); }
   // Those that the last fills describe.
-  size_t store_count() const { return store_count_; }
+  const std::set<NodeId>& reporting_stores() const { return reporting_stores_; }
   // True if the stores have stayed above kEagerStoreFill for a minute in which compaction kept finding work.
   bool IsBehind(TimePoint now) const;
 
@@ -54,7 +56,7 @@ class CompactionPacer {
   double overhead_ = GetStorageOverhead(1);
   double store_fill_ = 0;
   double max_store_fill_ = 0;
-  size_t store_count_ = 0;
+  std::set<NodeId> reporting_stores_;
   uint64_t free_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t unreported_bytes_ = 0;

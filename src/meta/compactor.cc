@@ -77,6 +77,22 @@ std::vector<std::vector<CompactionCandidate>> GroupBySourceObject(std::span<cons
   return batches;
 }
 
+// Counts the failure domains with a member of a placement group that has not reported, and so may be empty. One such
+// domain cannot take a write without the others.
+size_t CountSilentDomains(const Topology& topology, const std::set<NodeId>& reporting_stores) {
+  std::set<std::string_view> domains;
+  for (const PlacementGroup& group : topology.placement_groups) {
+    for (const NodeId store : group.stores) {
+      const auto node = topology.nodes.find(store);
+      if (node != topology.nodes.end() && node->second.state == NodeState::kActive &&
+          !reporting_stores.contains(store)) {
+        domains.insert(node->second.failure_domain);
+      }
+    }
+  }
+  return domains.size();
+}
+
 }  // namespace
 
 Compactor::Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, GarbageCollector& collector,
@@ -138,13 +154,8 @@ Task<> Compactor::Run() {
     const Status status = co_await RunPeriodicPass(is_regular);
     if (is_regular) completed_pass_start_time_ = start_time;
     // A write that waits for space asks only its own shard.
-    // A store that has not reported may be empty.
-    const auto is_active_store = [](const auto& entry) {
-      return entry.second.kind == NodeKind::kStore && entry.second.state == NodeState::kActive;
-    };
     if (is_regular && pacer_.store_fill() >= kFullStoreFill &&
-        std::cmp_greater_equal(pacer_.store_count(),
-                               std::ranges::count_if(context_.cluster.topology().nodes, is_active_store))) {
+        CountSilentDomains(context_.cluster.topology(), pacer_.reporting_stores()) <= 1) {
       std::ignore = co_await collector_.PurgeDeletedSnapshots();
     }
     if (!status.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), status);

@@ -13,7 +13,6 @@ constexpr size_t kMaxListedInodes = 64 * 1024;
 constexpr size_t kInodesPerYield = 256;
 constexpr Duration kMaxRoundDuration = 3s;
 constexpr Duration kWatermarkPollInterval = 100ms;
-constexpr Duration kMinPurgeAge = 2s;
 
 }  // namespace
 
@@ -61,28 +60,38 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
   co_return report;
 }
 
+Task<Result<std::map<std::string, WallTime>>> GarbageCollector::FindDeletedSnapshotsWithData(VolumeId volume) {
+  DeletedSnapshotScan scan;
+  const auto continue_scan = [&](ShardState& state) {
+    return state.garbage().ContinueDeletedSnapshotScan(volume, scan);
+  };
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(scan, co_await shard_.RunScan(continue_scan));
+    if (scan.cursor.empty()) co_return std::move(scan.deletion_times);
+    co_await runtime_.Yield();
+  }
+}
+
 Task<Result<bool>> GarbageCollector::PurgeDeletedSnapshots() {
-  const auto measure_space = [](ShardState& state) { return state.queries().MeasureSpace(ListVolumeSpaceRequest()); };
-  for (Duration min_age = ShardOptions::kDeletedSnapshotLifetime; min_age > Duration::zero();) {
-    ROWAN_CO_ASSIGN_OR_RETURN(auto spaces, co_await shard_.RunQuery(measure_space));
-    std::erase_if(spaces, [](const auto& entry) {
-      return entry.second.deleted_snapshot_count == 0 || entry.second.snapshot_bytes == 0;
-    });
-    if (spaces.empty()) break;
-    min_age = min_age < kMinPurgeAge ? Duration::zero() : min_age / 2;
-    for (const auto& [volume, space] : spaces) {
-      // An age needs the clocks to agree, and the last step does not.
-      if (!(co_await expiry_monitor_.PurgeVolumeSnapshots(volume, min_age)).ok()) break;
+  std::multimap<WallTime, PurgeSnapshotCommand> purges;  // By deletion time.
+  for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
+    const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
+    if (!summary.ok() || !summary->has_deleted_snapshots) continue;
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto deletion_times, co_await FindDeletedSnapshotsWithData(volume));
+    for (const auto& [name, time] : deletion_times) {
+      purges.emplace(time, PurgeSnapshotCommand{.group = shard_.group().id(), .volume = volume, .name = name});
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const auto remaining_spaces, co_await shard_.RunQuery(measure_space));
-    for (const auto& [volume, space] : spaces) {
-      const auto found = remaining_spaces.find(volume);
-      if (found == remaining_spaces.end() || found->second.deleted_snapshot_count >= space.deleted_snapshot_count) {
-        continue;
-      }
-      LogWarning(
-          "the stores are full, so the snapshots of volume {} that were deleted over {:.0f} s ago have been purged",
-          volume, ConvertToSeconds(min_age));
+  }
+  while (!purges.empty()) {
+    // Each step purges those that are at least half as old as the oldest.
+    const WallTime oldest_time = purges.begin()->first;
+    const WallTime max_time = oldest_time + std::max(Duration::zero(), runtime_.GetWallTime() - oldest_time) / 2;
+    for (; !purges.empty() && purges.begin()->first <= max_time; purges.erase(purges.begin())) {
+      const PurgeSnapshotCommand& purge = purges.begin()->second;
+      // It may have been restored or purged meanwhile.
+      if (!(co_await shard_.ProposeInTerm(term_, purge)).ok()) continue;
+      LogWarning("the stores are full, so the deleted snapshot {:?} of volume {} has been purged", purge.name,
+                 purge.volume);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport report, co_await Collect(Duration::zero()));
     if (report.deleted_bytes > 0 || report.has_more_work) co_return true;

@@ -22,6 +22,8 @@ class GarbageCollector {
 
  private:
   Task<> Run();
+  // The deletion times, by name, of the deleted snapshots whose purge would free data.
+  Task<Result<std::map<std::string, WallTime>>> FindDeletedSnapshotsWithData(VolumeId volume);
   Task<Status> FreeInodes(VolumeId volume);
   Task<Status> ProposeReclamation();
   Task<Status> DeleteDeadObjects(Duration grace_period, GarbageReport& report);

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "rpc/schema/recoding.h"
@@ -68,6 +70,13 @@ struct ForwardTotals {
   uint64_t garbage_bytes = 0;  // The part of the targets that no forward names.
 };
 
+// The search for a volume's deleted snapshots that have data which only deleted snapshots have.
+struct DeletedSnapshotScan {
+  std::string cursor;                              // Empty at the start and at the end.
+  std::set<Version> versions;                      // Those found so far.
+  std::map<std::string, WallTime> deletion_times;  // By name. Set at the end.
+};
+
 namespace volume {
 
 struct LiveShard;
@@ -93,6 +102,8 @@ class ShardGarbage {
   SealPoint GetSealPoint() const;
   // Returns up to `max_count` objects that were referenced and are now dead, oldest first. ForgetObjects removes them.
   std::vector<DeadObject> ListDeadObjects(size_t max_count);
+  // Examines one more page of the history of the volume `id`.
+  DeletedSnapshotScan ContinueDeletedSnapshotScan(VolumeId id, DeletedSnapshotScan scan);
   // Returns live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the
   // shard, each with bounded work. The call that ends a pass returns nullopt. One in which a read misses
   // (WriteBehindStore::RunWithoutDisk) does not advance.

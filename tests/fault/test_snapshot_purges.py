@@ -1,0 +1,58 @@
+"""Which deleted snapshots full stores purge."""
+
+import contextlib
+
+import pytest
+
+from harness import CommandError, wait_until
+from test_store_space import create_mounted_cluster  # noqa: F401
+from workload import MIB, generate_data, wait_until_replaced, write_files
+
+
+def test_full_stores_purge_only_the_deleted_snapshots_that_hold_data(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(3, "100M")
+    write_files(directory, 5)
+    # Only "saturday" has its version of the file, and "monday" has the version of "sunday".
+    for seed, names in enumerate([["sunday", "monday"], ["saturday"]], start=2):
+        for name in names:
+            cluster.run("snapshot", "create", "files", name)
+        write_files(directory, 1, seed=seed)
+    cluster.run("snapshot", "create", "files", "tuesday")
+    with (directory / "file-1").open("ab") as file:
+        file.write(b"appended")
+    for name in ("monday", "tuesday", "saturday"):
+        cluster.run("snapshot", "delete", "files", name)
+    (directory / "filler").mkdir()
+    with pytest.raises(OSError, match="No space"):
+        write_files(directory / "filler", 200)
+    for name in ("monday", "tuesday"):
+        cluster.run("snapshot", "restore", "files", name)
+    with pytest.raises(CommandError, match="saturday"):
+        cluster.run("snapshot", "restore", "files", "saturday")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_deleted_snapshot_is_purged_for_another_shard_while_a_store_is_down(create_mounted_cluster,  # noqa: F811
+                                                                            is_replaced):
+    cluster, directory = create_mounted_cluster(4 if is_replaced else 3, "100M",
+                                                "--set", "meta.store_replacement_timeout=3s")
+    cluster.run("volume", "create", "scratch")
+    cluster.kill_nodes("store-0")
+    if is_replaced:
+        wait_until_replaced(cluster, "store-0")
+    files = write_files(directory, 60)
+    cluster.run("snapshot", "create", "files", "monday")
+    for name in files:
+        (directory / name).unlink()
+    cluster.run("snapshot", "delete", "files", "monday")
+    scratch = cluster.mount("scratch", "--io-timeout", 10).path
+
+    def fill_scratch():
+        with contextlib.suppress(OSError):
+            for index in range(50):
+                path = scratch / f"frame-{index}"
+                if not path.exists() or path.stat().st_size < MIB:
+                    path.write_bytes(generate_data(index, MIB))
+            return True
+
+    wait_until(fill_scratch, "the writes succeed", 90)
