@@ -147,7 +147,7 @@ struct MetaServer::State {
   const MetaOptions options;
   // Those that the main loop serves itself.
   const std::vector<Method> node_methods = context.rpc_server.ListMethods();
-  SpaceReserve reserve{context.runtime, "raft", options.raft.reserve_bytes};
+  SpaceReserve reserve{context.runtime, "raft", options.raft.reserve_bytes, /*keeps_headroom=*/true};
   std::map<GroupId, HostedGroup> groups;
   std::set<uint16_t> forwarded_method_ids;
   std::set<uint16_t> shard_method_ids;

@@ -39,6 +39,7 @@ void RaftCore::Handle(const RaftMessage& message, AppendRequest& request) {
   if (request.round > follower_.round || request.entries.empty()) follower_.is_response_due = true;
   follower_.round = std::max(follower_.round, request.round);
   follower_.replicated_index = request.replicated_index;
+  follower_.leader_commit_index = request.commit_index;
   if (request.previous.index >= log_.base_index() && !log_.Contains(request.previous)) {
     AppendResponse response = MakeAppendResponse();
     response.rejection = {request.previous.index, log_.FindLastAtMost(request.previous)};

@@ -46,6 +46,10 @@ void GroupRunner::Tick() {
   if (!is_running()) return;
   if (pending_load_count_ > 0) time_without_completed_load_ += GetTickInterval(host_.options);
   host_.condition.are_reads_stalled = time_without_completed_load_ >= 2 * host_.options.election_timeout;
+  // Other errors also reach the next checkpoint.
+  if (host_.condition.is_space_low && state_->store.records->RequestCompaction().code == ErrorCode::kNoSpace) {
+    tasks_.Spawn(DeleteReserve());
+  }
   core_->Tick(host_.condition);
   RunStep();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();

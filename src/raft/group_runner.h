@@ -4,7 +4,7 @@
 //
 // Every storage error except a full disk has one remedy: the member stops, and reopens its files as after a crash.
 // Restart recovery then covers whatever the disk has lost. A corrupt store is replaced by a snapshot, and deleted only
-// after its replacement is durable.
+// after its replacement is durable, unless the disk has no room for both.
 #pragma once
 
 #include <deque>
@@ -113,6 +113,7 @@ class GroupRunner : public RaftGroup {
   Task<> WaitForSpace();
   Task<> SendSnapshotTo(GroupMember receiver);
   Task<Status> InstallSnapshot();
+  Task<Status> DeleteObsoleteStores();
 
   Task<> RunScrubs();
   Task<Result<bool>> ScrubStorePart();

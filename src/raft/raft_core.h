@@ -110,6 +110,8 @@ class RaftCore {
   bool HasRecentLeader() const {
     return !is_leader() && leader_.node && silence_ <= 2 * config_.options.heartbeat_interval;
   }
+  // Whether a quorum without this member has committed entries after the end of its log.
+  bool LacksCommittedEntries() const { return follower_.leader_commit_index > log_.last_index(); }
   LogIndex commit_index() const { return commit_index_; }
   const MemoryLog& log() const { return log_; }
   // Why this member does not vote; empty if it does.
@@ -215,6 +217,7 @@ class RaftCore {
     LogIndex matched_index;
     LogIndex reported_durable_index;
     LogIndex replicated_index;
+    LogIndex leader_commit_index;
     bool is_response_due = false;
     bool is_diverged = false;
   } follower_;

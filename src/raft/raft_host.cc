@@ -47,11 +47,18 @@ struct RaftHost::State {
   }
 
   Task<> WatchSpace() {
-    const auto get_is_low = [](SpaceReserve& reserve) -> Task<Result<bool>> { co_return reserve.is_space_low(); };
+    struct SpaceState {
+      bool is_low = false;
+      bool is_near_threshold = false;
+    };
+    const auto get_state = [](SpaceReserve& reserve) -> Task<Result<SpaceState>> {
+      co_return SpaceState{reserve.is_space_low(), reserve.is_near_threshold()};
+    };
     while (true) {
-      const Result<bool> is_low = co_await context.reserve.Call(context.runtime, get_is_low);
-      context.condition.is_space_low = is_low.ok() && *is_low;
-      co_await context.runtime.Sleep(kSpacePollInterval);
+      const Result<SpaceState> space = co_await context.reserve.Call(context.runtime, get_state);
+      context.condition.is_space_low = space.ok() && space->is_low;
+      co_await context.runtime.Sleep(space.ok() && space->is_near_threshold ? SpaceReserve::kShortPollInterval
+                                                                            : kSpacePollInterval);
     }
   }
 

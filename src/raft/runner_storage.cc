@@ -208,9 +208,30 @@ Task<Status> GroupRunner::ReceiveSnapshotChunk(SnapshotChunkRequest chunk) {
   snapshot_chunk_time_ = host_.runtime.Now();
   const bool is_last = chunk.is_last;
   Status status = co_await snapshot_receiver_.AddChunk(std::move(chunk));
-  if (status.ok() && is_last) status = co_await InstallSnapshot();
+  if (status.ok() && is_last) {
+    status = co_await InstallSnapshot();
+  } else if (status.code == ErrorCode::kNoSpace || (status.ok() && host_.condition.is_space_low)) {
+    if (const Status deletion = co_await DeleteObsoleteStores(); !deletion.ok()) status = deletion;
+  }
+  if (status.code == ErrorCode::kNoSpace) {
+    LogWarning("group {}: the disk has no room for a snapshot: {}", config_.id, status);
+  }
   if (!status.ok() && status.code != ErrorCode::kConflict) (void)co_await snapshot_receiver_.Abort();
   co_return status;
+}
+
+// Makes room for the snapshot that is arriving. The log stays, so this member still protects every entry that it has
+// acknowledged. A store is obsolete if it is unusable or if the other members have committed without it.
+Task<Status> GroupRunner::DeleteObsoleteStores() {
+  if (!is_running() || !core_->HasRecentLeader()) co_return Status();
+  if (has_store()) {
+    if (!core_->LacksCommittedEntries()) co_return Status();
+    LogWarning("group {}: deleting the store at index {} to make room for a snapshot", config_.id,
+               state_->applied.index);
+    state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_);
+    core_->SetNeedsSnapshot(true);
+  }
+  co_return co_await store_directory_.RemoveAllButNewest();
 }
 
 Task<Status> GroupRunner::InstallSnapshot() {

@@ -44,6 +44,8 @@ class StoreDirectory {
   Task<Result<StateStore>> Create();
   Task<Status> Remove(uint64_t generation) { return disk_.Remove(GetPath(generation)); }
   Task<Status> RemoveOlder(uint64_t generation);
+  // Keeps only the store of the last Create.
+  Task<Status> RemoveAllButNewest() { return RemoveOlder(highest_generation_); }
   void MarkCorrupt(uint64_t generation) { corrupt_generation_ = generation; }
 
  private:

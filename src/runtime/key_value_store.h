@@ -71,6 +71,9 @@ class KeyValueStore {
   // Checks a bounded part of the stored data against its checksums, and returns true if that ends a pass over all of
   // it. Returns kCorrupt for damage.
   virtual Task<Result<bool>> VerifyNextPart() { co_return true; }
+  // Frees the disk space of deleted records in the background. Call it repeatedly while space is low. Returns the error
+  // of an earlier compaction, once.
+  virtual Status RequestCompaction() { return {}; }
 };
 
 class ReadOnlyStore : public KeyValueStore {

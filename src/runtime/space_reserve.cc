@@ -9,6 +9,9 @@ namespace rowan {
 namespace {
 
 constexpr Duration kRefreshInterval = 2s;
+constexpr uint64_t kDiskBytesPerHeadroomByte = 5;
+// Covers the largest compaction, of which a process runs one at a time, and the growth of the logs meanwhile.
+constexpr uint64_t kMaxHeadroomBytes = 512 * kMiB;
 constexpr uint64_t kWriteBytes = 1 * kMiB;
 // Opening a key-value store creates several files.
 constexpr size_t kReservedInodeCount = 64;
@@ -18,14 +21,19 @@ constexpr char kInodeDirectorySuffix[] = "-inodes";
 
 Task<> SpaceReserve::Maintain() {
   while (true) {
-    if (const Status status = co_await Refresh(); !status.ok()) LogWarning("{}: {}", path_, status);
-    co_await runtime_.Sleep(kRefreshInterval);
+    const Status status = co_await Refresh();
+    if (!status.ok()) LogWarning("{}: {}", path_, status);
+    co_await runtime_.Sleep(status.ok() && is_near_threshold_ ? kShortPollInterval : kRefreshInterval);
   }
 }
 
 Task<Status> SpaceReserve::Refresh() {
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
-  is_space_low_ = space.available_bytes < (is_allocated_ ? 1 : 2) * reserve_bytes_;
+  const uint64_t headroom_bytes =
+      keeps_headroom_ ? std::min(space.total_bytes / kDiskBytesPerHeadroomByte, kMaxHeadroomBytes) : 0;
+  const uint64_t threshold_bytes = std::max(headroom_bytes, reserve_bytes_) + (is_allocated_ ? 0 : reserve_bytes_);
+  is_space_low_ = space.available_bytes < threshold_bytes;
+  is_near_threshold_ = keeps_headroom_ && !is_space_low_ && space.available_bytes < threshold_bytes + kMaxHeadroomBytes;
   if (is_allocated_ || is_space_low_) co_return Status();
   is_allocated_ = true;  // Release may clear it meanwhile.
   const Status status = co_await Allocate();

@@ -9,12 +9,16 @@ namespace rowan {
 
 class SpaceReserve {
  public:
-  // The file is `directory`/reserve.
-  SpaceReserve(Runtime& runtime, const std::string& directory, uint64_t reserve_bytes)
+  static constexpr Duration kShortPollInterval = 100ms;
+
+  // The file is `directory`/reserve. With `keeps_headroom`, space is low while a key-value store still has room for
+  // the compactions that deletions need.
+  SpaceReserve(Runtime& runtime, const std::string& directory, uint64_t reserve_bytes, bool keeps_headroom = false)
       : runtime_(runtime),
         path_(directory + "/reserve"),
         release_count_(runtime.metrics().GetValue(directory + "_full_disk_errors_total")),
-        reserve_bytes_(reserve_bytes) {}
+        reserve_bytes_(reserve_bytes),
+        keeps_headroom_(keeps_headroom) {}
 
   // Never completes. Watches the free space, and creates the file whenever there is space for it.
   Task<> Maintain();
@@ -22,6 +26,8 @@ class SpaceReserve {
   Task<> Release();
   // True while so little space is free that only commands that free space should be proposed.
   bool is_space_low() const { return is_space_low_; }
+  // True while writes could use up the headroom within seconds. Poll at kShortPollInterval then.
+  bool is_near_threshold() const { return is_near_threshold_; }
   Remote<SpaceReserve> remote() const { return receiver_.remote(); }
 
  private:
@@ -32,6 +38,8 @@ class SpaceReserve {
   const std::string path_;
   uint64_t& release_count_;
   const uint64_t reserve_bytes_;
+  const bool keeps_headroom_;
+  bool is_near_threshold_ = false;
   bool is_allocated_ = false;
   bool is_space_low_ = false;
   CallReceiver<SpaceReserve> receiver_{runtime_, *this};

@@ -15,6 +15,7 @@
 
 #include "base/log.h"
 #include "runtime/posix/empty_ranges.h"
+#include "runtime/posix/requested_compaction.h"
 #include "runtime/posix/rocksdb_table.h"
 #include "runtime/posix/unreadable_pages.h"
 #include "runtime/posix/worker_pool.h"
@@ -214,8 +215,9 @@ class RocksDbSnapshot final : public ReadOnlyStore {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database)
+  RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database, std::unique_ptr<RequestedCompaction> compaction)
       : database_(std::move(database)),
+        compaction_(std::move(compaction)),
         writer_(loop, "rocksdb-write", 1),
         readers_(loop, "rocksdb-read", kMaxReaderThreadCount) {}
 
@@ -257,6 +259,8 @@ class RocksDbStore final : public KeyValueStore {
   Task<Result<bool>> VerifyNextPart() override {
     return writer_.Run([this] { return VerifyNextTable(); });
   }
+
+  Status RequestCompaction() override { return ConvertStatus(compaction_->Request(*database_), database_->GetName()); }
 
  private:
   Result<std::optional<std::string>> ReadValue(std::string_view key, rocksdb::ReadTier tier) {
@@ -315,7 +319,9 @@ class RocksDbStore final : public KeyValueStore {
     options.disableWAL = true;
     const std::lock_guard lock(write_mutex_);
     empty_ranges_.RecordUpdates(updates);
-    return ConvertStatus(database_->Write(options, &batch), database_->GetName());
+    const rocksdb::Status status = database_->Write(options, &batch);
+    compaction_->RecordWrite(batch.HasDelete());
+    return ConvertStatus(status, database_->GetName());
   }
 
   // RocksDB recovers from a full disk by itself. But in version 7.8, Flush from then on returns success without
@@ -345,6 +351,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   const std::unique_ptr<rocksdb::DB> database_;
+  const std::unique_ptr<RequestedCompaction> compaction_;
   std::vector<rocksdb::LiveFileMetaData> unverified_tables_;  // Of the current pass. Only `writer_` uses it.
   std::mutex write_mutex_;
   EmptyRanges empty_ranges_;
@@ -365,9 +372,12 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const s
   for (const std::string& name : file_names) {
     if (name.ends_with(".sst")) ROWAN_RETURN_IF_ERROR(CheckTableProperties(fmt::format("{}/{}", directory, name)));
   }
+  rocksdb::Options database_options = MakeOptions(options);
+  auto compaction = std::make_unique<RequestedCompaction>(loop, directory, database_options);
   rocksdb::DB* database = nullptr;
-  ROWAN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(MakeOptions(options), directory, &database), directory));
-  return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(loop, std::unique_ptr<rocksdb::DB>(database)));
+  ROWAN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
+  return std::unique_ptr<KeyValueStore>(
+      std::make_unique<RocksDbStore>(loop, std::unique_ptr<rocksdb::DB>(database), std::move(compaction)));
 }
 
 }  // namespace rowan
