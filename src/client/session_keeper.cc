@@ -223,17 +223,30 @@ std::vector<InodeId> SessionKeeper::ListLockedInodes() const {
   return inodes;
 }
 
-// An inode leaves `locked_inodes_` only at the end, so that a cancelled attempt is repeated in full.
-Task<> SessionKeeper::ReclaimLocks(Session& successor, SessionId expired_session) {
+void SessionKeeper::AddExpiredSession(SessionId session) {
+  expired_sessions_.insert(session);
+  if (expired_sessions_.size() > kMaxContinuedSessions) expired_sessions_.erase(expired_sessions_.begin());
+}
+
+// An inode leaves `locked_inodes_` only at the end, so that a failed or cancelled attempt is repeated in full. Until
+// then `successor` counts as expired: the next attempt's session ends it, and reclaims the locks that it had reclaimed.
+Task<Status> SessionKeeper::ReclaimLocks(Session& successor, SessionId expired_session) {
   std::set<InodeId> reclaimed_inodes;
   std::vector<InodeId> remaining_inodes = ListLockedInodes();
+  std::vector<SessionId> holders{expired_session};
+  std::ranges::remove_copy(expired_sessions_, std::back_inserter(holders), expired_session);
+  Status failure;
   const auto reclaim_remaining_locks = [&]() -> Task<> {
     while (!remaining_inodes.empty()) {
       const InodeId inode = remaining_inodes.back();
       remaining_inodes.pop_back();
-      const auto result = co_await successor.Mutate(SetLock{.inode = inode, .expired_session = expired_session});
-      if (result.ok()) reclaimed_inodes.insert(inode);
-      if (!result.ok() && result.code() != ErrorCode::kStale) remaining_inodes.clear();
+      Status status = MakeError(ErrorCode::kStale);
+      for (size_t index = 0; index < holders.size() && status.code == ErrorCode::kStale; ++index) {
+        status = (co_await successor.Mutate(SetLock{.inode = inode, .expired_session = holders[index]})).status();
+      }
+      if (status.ok()) reclaimed_inodes.insert(inode);
+      if (!status.ok() && status.code != ErrorCode::kStale) remaining_inodes.clear();
+      if (IsRetryable(status.code) || status.code == ErrorCode::kSessionExpired) failure = status;
     }
   };
   // RunRenewals does not know the successor yet. This report gives up no inode.
@@ -244,12 +257,15 @@ Task<> SessionKeeper::ReclaimLocks(Session& successor, SessionId expired_session
     }
   };
   if (!remaining_inodes.empty()) {
+    AddExpiredSession(successor.id());
+    RetainState();
     TaskGroup renewals;
     TaskGroup reclaimers;
     renewals.Spawn(renew_successor());
     for (size_t index = 0; index < kMaxConcurrentReclaimCount; ++index) reclaimers.Spawn(reclaim_remaining_locks());
     co_await reclaimers.Join();
   }
+  if (!failure.ok()) co_return MakeError(ErrorCode::kUnavailable, "cannot reclaim the locks yet: {}", failure);
   for (const InodeId inode : ListLockedInodes()) {
     if (reclaimed_inodes.contains(inode)) continue;
     LogWarning("the locks on inode {} of volume {:?} are lost", inode, volume_.name);
@@ -257,6 +273,7 @@ Task<> SessionKeeper::ReclaimLocks(Session& successor, SessionId expired_session
     RetainState();
     locked_inodes_.erase(inode);
   }
+  co_return {};
 }
 
 Task<Status> SessionKeeper::ReplaceSession(SessionId expired_session) {
@@ -268,8 +285,7 @@ Task<Status> SessionKeeper::ReplaceSession(SessionId expired_session) {
   if (session_->id() != expired_session) co_return {};
   LogWarning("session {} on volume {:?} has expired; opening another", expired_session, volume_.name);
   ++pool_.runtime().metrics().GetValue("client_expired_sessions_total");
-  expired_sessions_.insert(expired_session);
-  if (expired_sessions_.size() > kMaxContinuedSessions) expired_sessions_.erase(expired_sessions_.begin());
+  AddExpiredSession(expired_session);
   co_return co_await OpenNewSession(expired_session);
 }
 
@@ -295,11 +311,12 @@ Task<Status> SessionKeeper::OpenNewSession(SessionId predecessor) {
   // Saved before its first use, so that a successor can close every session that has mutations in flight.
   co_await SaveState(opened.session);
   auto successor = std::make_shared<Session>(pool_, reader_, journal_, retained_memory(), opened.session);
-  co_await ReclaimLocks(*successor, predecessor);
+  ROWAN_CO_RETURN_IF_ERROR(co_await ReclaimLocks(*successor, predecessor));
   if (const Version snapshot = reader_.view().snapshot) {
     const Status status = (co_await successor->Mutate(CreatePin{snapshot})).status();
     if (!status.ok()) LogWarning("cannot pin snapshot {:?}: {}", options_.snapshot_name, status);
   }
+  expired_sessions_.erase(successor->id());
   session_ = std::move(successor);
   RetainState();
   co_return {};

@@ -48,6 +48,7 @@ class SessionKeeper final : private ReadBarrier {
   Task<> WaitForNextMutation(Duration timeout);
   Task<Status> RunWithHoldTimeout(Duration timeout, Task<Status> task);
   void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) { list_held_inodes_ = std::move(lister); }
+  bool HasLostLocks(InodeId inode) const { return inodes_with_lost_locks_.contains(inode); }
   void ForgetLocks(InodeId inode);
   Task<Status> Close();
 
@@ -63,7 +64,8 @@ class SessionKeeper final : private ReadBarrier {
   void CreateVolatileFloor();
   Task<> RunFloorSaver();
   std::vector<InodeId> ListLockedInodes() const;
-  Task<> ReclaimLocks(Session& successor, SessionId expired_session);
+  void AddExpiredSession(SessionId session);
+  Task<Status> ReclaimLocks(Session& successor, SessionId expired_session);
   Task<Status> ReplaceSession(SessionId expired_session);
   Task<Result<MutationResult>> SendOpenSession(SessionId predecessor);
   Task<Status> OpenNewSession(SessionId predecessor);

@@ -234,6 +234,38 @@ def test_locks_are_reclaimed_although_that_outlasts_session_timeout(create_volum
     assert not any(can_lock(second.path / name, fcntl.flock) for name in ("0", "599"))
 
 
+@pytest.mark.parametrize("fault", ["outage", "restart"])
+def test_untaken_locks_survive_a_fault_during_their_reclaim(create_volume_cluster, fault):
+    cluster = create_volume_cluster("--set", "meta.session_timeout=10s")
+    first = cluster.mount("shots", "--io-timeout", 3)
+    second = cluster.mount("shots")
+    user = FileUser(first.path / "sentinel")
+    assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)") == 0
+    assert user.run_statement(f"for index in range(200): fcntl.flock(os.open(f'{first.path}/{{index}}', os.O_CREAT), "
+                              "fcntl.LOCK_SH)") == 0
+    os.kill(first.get_pid(), signal.SIGSTOP)
+    wait_until(lambda: can_lock(second.path / "sentinel", fcntl.flock), "the session has expired")
+    cluster.run("limit", "set", "admin", "--requests", 40)  # The reclaim then takes seconds.
+    version = cluster.run_json("volume", "show", "shots")["version"]
+    os.kill(first.get_pid(), signal.SIGCONT)
+    log_path = first.state_directory / "log"
+    wait_until(lambda: cluster.run_json("volume", "show", "shots")["version"] > version + 10, "the reclaim begins", 60)
+    if fault == "restart":
+        first.kill_server()
+    else:
+        gateway_names = cluster.list_nodes("gateway")
+        for name in gateway_names:
+            cluster.pause_node(name)
+        time.sleep(4.5)
+        for name in gateway_names:
+            cluster.resume_node(name)
+    cluster.run("limit", "set", "admin", "--requests", 100000)
+    wait_until(lambda: "are lost" in log_path.read_text(), "the reclaim ends")
+    assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_UN)") == 0
+    (first.path / "directory").mkdir()
+    assert not any(can_lock(second.path / str(index), fcntl.flock) for index in range(200))
+
+
 def test_successor_returns_lease_of_saved_file(create_volume_cluster):
     first, second = mount_twice(create_volume_cluster(), "--write-back")
     user = FileUser(first.path / "log")

@@ -67,7 +67,12 @@ void FinishAbandonedCreations(const OperationContext& context, const Session& se
   for (const uint64_t sequence : mutation.abandoned_creations) {
     const auto found = session.results.find(sequence);
     if (found == session.results.end() || !found->second.ok() || !found->second->attributes) continue;
-    FinishAbandonedCreation(context, found->second->attributes->inode);
+    const InodeId inode = found->second->attributes->inode;
+    // The session has the results of all later sequences for as long as it has this one.
+    const bool has_own_change = std::any_of(std::next(found), session.results.end(), [&](const auto& later) {
+      return later.second.ok() && later.second->attributes && later.second->attributes->inode == inode;
+    });
+    FinishAbandonedCreation(context, inode, has_own_change);
   }
 }
 
@@ -91,6 +96,19 @@ OperationResult RefuseMutation(const OperationContext& context, const Mutation& 
   return refusal;
 }
 
+// A client that was interrupted while it reclaimed locks names the session of that attempt too. It continues one of the
+// same sessions, and ends as at an expiry, so that its locks can be reclaimed again.
+void EndInterruptedSuccessors(const OperationContext& context, const Mutation& mutation) {
+  const std::vector<SessionId>& ids = std::get<OpenSession>(mutation.operation).continued_sessions;
+  for (const SessionId id : ids) {
+    Cached<Session>& session = LoadSession(context.volume, id);
+    if (id != context.session && IsOpenFor(session, mutation.principal) &&
+        std::ranges::find_first_of(ids, session->continued_sessions) != ids.end()) {
+      EndSession(context.volume, id);
+    }
+  }
+}
+
 OperationResult ApplySessionOpening(const OperationContext& context, const Mutation& mutation) {
   LiveVolume& volume = context.volume;
   auto operation = std::get<OpenSession>(mutation.operation);
@@ -107,6 +125,7 @@ OperationResult ApplySessionOpening(const OperationContext& context, const Mutat
     opened->principal = mutation.principal;
     volume.map.cache().Write(opened);
   }
+  if (result.ok() && context.feature_version >= kFeatureVersion4) EndInterruptedSuccessors(context, mutation);
   return result;
 }
 

@@ -146,11 +146,13 @@ bool FinishFile(const OperationContext& context, Inode& file) {
   });
 }
 
-void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode, bool has_own_change) {
   const Result<Cached<Inode>*> file = context.volume.LoadInode(inode);
-  if (!file.ok() || (*file)->value.attributes.size != 0) return;
+  if (!file.ok()) return;
+  const bool is_empty = (*file)->value.attributes.size == 0;
+  if (!is_empty && (has_own_change || context.feature_version < kFeatureVersion4)) return;
   if (RemoveMarks(context.volume, (*file)->value, [&](SessionId writer) { return writer == context.session; })) {
-    if (context.feature_version >= kFeatureVersion4) {
+    if (is_empty && context.feature_version >= kFeatureVersion4) {
       AddReportedMark(context, (*file)->value, UnfinishedCause::kWriteFailed);
     }
     context.volume.SaveInode(**file);

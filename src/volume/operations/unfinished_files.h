@@ -13,9 +13,9 @@ namespace rowan::volume {
 void MarkUnfinished(const OperationContext& context, Inode& file);
 // Removes the marks of `context.session` and of the sessions that it continues. Returns whether there were any.
 bool FinishFile(const OperationContext& context, Inode& file);
-// For a file that the session has created in an open that has failed: replaces the session's mark with kWriteFailed,
-// unless the file has received data since.
-void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
+// For a file that the session has created in an open that has failed: replaces the session's mark with kWriteFailed
+// if the file is empty, and removes it if only other sessions have changed the file since.
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode, bool has_own_change);
 // For a truncation to zero: removes every mark but those of open sessions, and forgets the broken leases.
 void ClearEndedMarks(const OperationContext& context, Inode& file);
 void ClearAllMarks(LiveVolume& volume, Inode& file);
