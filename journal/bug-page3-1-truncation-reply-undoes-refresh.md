@@ -10,10 +10,15 @@ while that drop waits for a dirty page, which only the truncated size discards; 
 
 A store without a lock was still cropped in that time, and so was one to any append that the mapping had shown between a growth's
 drop and its notification of the size. Now that refresh raises the size itself, and a page read of a writable file waits for a
-growth in progress. Waiting for the next refresh instead failed, because its drop waits for the page of that read. Left, as in
-bug-KB12: a page that is read before the revocation arrives, or during a drop of more than 50 ms, has data beyond the kernel's size.
+growth in progress. Waiting for the next refresh instead failed, because its drop waits for the page of that read. If no
+refresh has begun, the read raises the size itself, without a drop.
+
+Still open: a refresh that begins during such a read holds the file's lock and waits for the page, so the read cannot raise the size.
+It goes ahead after 50 ms, and the drop crops a store that precedes it. The same holds beside another change of the size on this
+host. Expected failure: `test_store_to_an_append_is_saved_if_a_refresh_begins_during_its_page_read`.
 
 Cost: a look at the caller in `/proc` after each such mutation, off the request's path. Such a page read waits for
 the growth's search of `/proc`.
 
 Tests: those with `overtakes_a_truncation` or `only_the_mapping` in `test_mount_overtaken_replies.py`.
+Also `test_store_to_an_append_that_a_polling_mount_has_not_seen_is_saved`.

@@ -123,7 +123,8 @@ void DeviceConnection::Unmount() {
 Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
   co_await is_attached_.Get();
   if (!may_have_pages) co_return NotifySize(library().get(), node, size);
-  co_await SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); });
+  co_await pinned_pages().RunDrop(
+      node, {size - 1, 1}, SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); }));
 }
 
 void DeviceConnection::InvalidateAttributes(uint64_t node) {

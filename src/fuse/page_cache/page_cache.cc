@@ -657,7 +657,10 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
   const uint64_t end_offset = range.offset + data.size();
   if (!data.empty()) {
-    if (MayHaveMappedPages(part.inode, range.offset)) co_await WaitForGrowth(*file, part.thread_id, end_offset);
+    if (MayHaveMappedPages(part.inode, range.offset)) {
+      co_await StartGrowthWithinRead(file, {range.offset, data.size()});
+      co_await WaitForGrowth(*file, part.thread_id, end_offset);
+    }
     file->data_end_offset = std::max(file->data_end_offset, end_offset);
     if (auto& probed_end = file->probe_data_end_offset) probed_end = std::max(*probed_end, end_offset);
     // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
@@ -669,6 +672,41 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
   file->RecordShortRead(end_offset);  // A growth during the wait has reset the first record.
   co_return data;
+}
+
+// The read has locked the only page that can be padded, and fills it. So this growth needs no drop, which would wait
+// for that read.
+Task<> PageCache::StartGrowthWithinRead(std::shared_ptr<File> file, ByteRange data) {
+  const uint64_t old_size = file->size.bytes;
+  const uint64_t next_size = data.offset + data.length;
+  if (old_size % getpagesize() == 0 || file->min_size < data.offset || next_size <= old_size ||
+      file->mutex.available() == 0 || !IsSizeSettled(*file)) {
+    co_return;
+  }
+  Semaphore::Permit permit = co_await file->mutex.Acquire();
+  file->next_size = next_size;
+  const uint64_t request_id = std::exchange(current_task_context, 0);
+  notification_waits_.Spawn(GrowWithinRead(file, old_size, std::move(permit)));
+  current_task_context = request_id;
+}
+
+Task<> PageCache::GrowWithinRead(std::shared_ptr<File> file, uint64_t old_size, Semaphore::Permit permit) {
+  const Semaphore::Permit held_permit = std::move(permit);  // A parameter would outlast the coroutine's body.
+  const uint64_t short_read_count = file->short_read_count;
+  if (short_read_count > file->retired_short_read_count) {
+    file->is_waiting_for_splices = true;
+    co_await file->WaitForSplices(kernel_.inspector());
+    file->is_waiting_for_splices = false;
+  }
+  const uint64_t next_size = std::exchange(file->next_size, 0);
+  if (file->size.bytes != old_size || file->short_read_count != short_read_count || !IsSizeSettled(*file)) co_return;
+  co_await RaiseSize(*file, next_size);
+}
+
+bool PageCache::IsSizeSettled(File& file) {
+  const auto may_change_size = [](const ReplyEffect&) { return true; };
+  return !size_changes_.contains(file.inode) && file.probe_sizes.empty() &&
+         !file.IsShrinking(kernel_.runtime().Now()) && !file.replies.HasReply(may_change_size, ReplyStage::kApplied);
 }
 
 // The kernel crops the write-back of a page to its size, so a mapping must not get data beyond that.

@@ -176,6 +176,11 @@ class PageCache {
   // size if a truncation interferes.
   Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true,
                            int repetition_count = 0);
+  // For a page read whose `data` passes the kernel's size, although no refresh has begun.
+  Task<> StartGrowthWithinRead(std::shared_ptr<File> file, ByteRange data);
+  Task<> GrowWithinRead(std::shared_ptr<File> file, uint64_t old_size, Semaphore::Permit permit);
+  // Whether no request or reply in progress can change the kernel's size or zero a page.
+  bool IsSizeSettled(File& file);
   Task<> WaitForGrowth(File& file, pid_t thread_id, uint64_t end_offset);
   Task<> WaitForRaisedSize(File& file, std::string link, TimePoint deadline);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
