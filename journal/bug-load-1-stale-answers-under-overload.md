@@ -3,7 +3,7 @@
 **Found by** independent model-run repetitions of the mount's tests, with more runnable threads than cores.
 
 **Showed as** zeros in the output of `sendfile` beside a local `fchmod` while another host rewrote the file (also with 0.3), and
-one wrong `access` on a detached mount. Pinning those two tests to one or two busy cores did not repeat either, in 6 and about 24
+one wrong `access` on a detached mount. Pinning those two tests to one or two busy cores did not repeat either, in 6 and 30
 runs. The new tests do: one keeps pages in a pipe for some milliseconds, and the other throttles the gateway.
 
 **Cause.** The reply to SETATTR or LINK can lower the kernel's size, which zeroes the rest of the last page in place. The mount
