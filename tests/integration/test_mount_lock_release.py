@@ -241,15 +241,16 @@ def test_untaken_locks_survive_a_fault_during_their_reclaim(create_volume_cluste
     second = cluster.mount("shots")
     user = FileUser(first.path / "sentinel")
     assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)") == 0
-    assert user.run_statement(f"for index in range(200): fcntl.flock(os.open(f'{first.path}/{{index}}', os.O_CREAT), "
+    assert user.run_statement(f"for index in range(200): fcntl.lockf(os.open(f'{first.path}/{{index}}', os.O_CREAT), "
                               "fcntl.LOCK_SH)") == 0
     os.kill(first.get_pid(), signal.SIGSTOP)
     wait_until(lambda: can_lock(second.path / "sentinel", fcntl.flock), "the session has expired")
     cluster.run("limit", "set", "admin", "--requests", 40)  # The reclaim then takes seconds.
-    version = cluster.run_json("volume", "show", "shots")["version"]
     os.kill(first.get_pid(), signal.SIGCONT)
     log_path = first.state_directory / "log"
-    wait_until(lambda: cluster.run_json("volume", "show", "shots")["version"] > version + 10, "the reclaim begins", 60)
+    with open(second.path / "199") as file:
+        query = struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLK, query)[0] == fcntl.F_RDLCK, "a lock is reclaimed", 60)
     if fault == "restart":
         first.kill_server()
     else:
@@ -263,7 +264,7 @@ def test_untaken_locks_survive_a_fault_during_their_reclaim(create_volume_cluste
     wait_until(lambda: "are lost" in log_path.read_text(), "the reclaim ends")
     assert user.run_statement("fcntl.flock(descriptor, fcntl.LOCK_UN)") == 0
     (first.path / "directory").mkdir()
-    assert not any(can_lock(second.path / str(index), fcntl.flock) for index in range(200))
+    assert not any(can_lock(second.path / str(index), fcntl.lockf) for index in range(200))
 
 
 def test_successor_returns_lease_of_saved_file(create_volume_cluster):
