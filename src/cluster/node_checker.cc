@@ -5,6 +5,7 @@
 #include "rpc/schema/move_space.h"
 #include "rpc/schema/relay.h"
 #include "runtime/disk.h"
+#include "runtime/space_reserve.h"
 
 namespace rowan {
 namespace {
@@ -27,7 +28,7 @@ Task<Status> ProbeDisk(Disk& disk) {
 
 Task<Result<uint64_t>> MeasureAvailableBytes(Disk& disk) {
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk.GetSpace());
-  co_return space.available_bytes;
+  co_return space.available_bytes - std::min(space.available_bytes, ComputeHeadroomBytes(space));
 }
 
 }  // namespace

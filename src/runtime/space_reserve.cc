@@ -19,6 +19,10 @@ constexpr char kInodeDirectorySuffix[] = "-inodes";
 
 }  // namespace
 
+uint64_t ComputeHeadroomBytes(const DiskSpace& space) {
+  return std::min(space.total_bytes / kDiskBytesPerHeadroomByte, kMaxHeadroomBytes);
+}
+
 Task<> SpaceReserve::Maintain() {
   while (true) {
     const Status status = co_await Refresh();
@@ -29,8 +33,7 @@ Task<> SpaceReserve::Maintain() {
 
 Task<Status> SpaceReserve::Refresh() {
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
-  const uint64_t headroom_bytes =
-      keeps_headroom_ ? std::min(space.total_bytes / kDiskBytesPerHeadroomByte, kMaxHeadroomBytes) : 0;
+  const uint64_t headroom_bytes = keeps_headroom_ ? ComputeHeadroomBytes(space) : 0;
   const uint64_t threshold_bytes = std::max(headroom_bytes, reserve_bytes_) + (is_allocated_ ? 0 : reserve_bytes_);
   is_space_low_ = space.available_bytes < threshold_bytes;
   is_near_threshold_ = keeps_headroom_ && !is_space_low_ && space.available_bytes < threshold_bytes + kMaxHeadroomBytes;

@@ -7,6 +7,9 @@
 
 namespace rowan {
 
+// The free bytes below which a SpaceReserve that keeps headroom reports low space.
+uint64_t ComputeHeadroomBytes(const DiskSpace& space);
+
 class SpaceReserve {
  public:
   static constexpr Duration kShortPollInterval = 100ms;

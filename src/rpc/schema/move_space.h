@@ -8,7 +8,7 @@ namespace rowan {
 // With kNoSpace, the answer to a MoveShardVolumeRequest whose move has been cancelled for good. Feature version 4.
 inline constexpr std::string_view kMoveCancelledMessage = "the move is cancelled: the target's disks lack space";
 
-// To any node: the available bytes of the file system of its data directory.
+// To any node: the available bytes of the file system of its data directory, without a meta server's headroom.
 struct GetAvailableDiskBytesRequest {
   static constexpr Method kMethod{347, "GetAvailableDiskBytes", Role::kServer};
   using Response = uint64_t;
