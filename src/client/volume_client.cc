@@ -69,6 +69,7 @@ class SessionVolumeClient final : public VolumeClient {
   void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) override {
     keeper_.SetHeldInodeLister(std::move(lister));
   }
+  bool HasLostLocks(InodeId inode) const override { return keeper_.HasLostLocks(inode); }
   void ForgetLocks(InodeId inode) override { keeper_.ForgetLocks(inode); }
 
   Task<Status> Close() override {

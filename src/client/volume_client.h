@@ -87,6 +87,8 @@ class VolumeClient {
   // `lister` returns the inodes that must outlive an unlink: those that are open, or that were looked up so recently
   // that an open may follow (I14). It is called for each renewal.
   virtual void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) = 0;
+  // Whether locks on `inode` have ended with an expired session, since the last ForgetLocks.
+  virtual bool HasLostLocks(InodeId inode) const = 0;
   // Call it once no process believes that it has a lock on `inode`.
   virtual void ForgetLocks(InodeId inode) = 0;
 

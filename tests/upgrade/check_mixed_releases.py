@@ -1,9 +1,11 @@
 """Single faults and calls while two releases run."""
 
 import errno
+import fcntl
 import mmap
 import os
 import shutil
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +16,7 @@ from harness import wait_until
 from harness.network import Network
 from mount_support import MIB, expect_errno, requires_root
 from test_mount_kernel_state import write_with_repetition
+from test_mount_lock_release import FileUser, can_lock
 from test_mount_page_cache import append_bytes
 from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
 
@@ -120,3 +123,28 @@ def test_read_into_a_mapping_is_saved_beside_stat_after_a_takeover(shots_cluster
             is_done.set()
         stats.result()
     assert (shots_cluster.mount("shots").path / "target").read_bytes() == expected
+
+
+def test_unlock_of_the_last_lost_range_ends_errors_after_a_takeover(create_cluster, old_release):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    remote_path = cluster.mount("shots").path / "data"
+    cluster.command_prefix = old_release
+    client = cluster.mount("shots")
+    client.command_prefix = cluster.command_prefix = ()
+    user = FileUser(client.path / "data")
+    for offset in (100, 300):
+        assert user.run_statement(f"fcntl.lockf(descriptor, fcntl.LOCK_EX, 20, {offset})") == 0
+    client.start()
+    # This call waits until the mount has learned the inherited ranges.
+    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 20, 500)") == 0
+    os.kill(client.get_pid(), signal.SIGSTOP)
+    try:
+        wait_until(lambda: can_lock(remote_path, fcntl.lockf), "the session has expired")
+    finally:
+        os.kill(client.get_pid(), signal.SIGCONT)
+    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 20, 100)") == 0
+    with expect_errno(errno.EIO):
+        (client.path / "directory").mkdir()
+    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 20, 300)") == 0
+    (client.path / "directory").mkdir()

@@ -58,11 +58,7 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     signaled_writers_.RecordChange(process_id, /*has_data=*/!state_.awaits_first_data);
   }
   if (!has_writable_handles()) BeginClose();
-  // A predecessor of release 0.3 has recorded no ranges.
-  for (const auto& [holder, handle] : state_.lock_handles) {
-    if (HasLockRange(holder)) continue;
-    state_.lock_ranges.push_back({.type = LockType::kShared, .is_flock = holder.second, .owner = holder.first});
-  }
+  PresumeLockRanges();
   if (has_pending_unlocks()) StartUnlocks({});
 }
 

@@ -173,6 +173,9 @@ class OpenFile {
   Task<> QueueInheritedUnlocks(uint64_t handle);
   void RemoveHandleRanges(FileLock range);
   bool HasLockRange(LockHolder holder) const;
+  // In inherited_locks.cc, for the holders that have no recorded range.
+  void PresumeLockRanges();
+  Task<> NarrowPresumedRanges(std::vector<uint64_t> owners);
   // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
   Task<std::optional<Status>> AddLock(FileLock lock, uint64_t handle);
   // Requires `lock_mutex_`.
