@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "client/local_path.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/local_files.h"
 #include "runtime/worker_call.h"
@@ -29,6 +30,7 @@ dev_t GetDevice(Path path) {
 }
 
 Status ReplaceDurably(const Path& path, const std::string& bytes) {
+  if (!IsLocalPath(path)) return MakeError(ErrorCode::kUnavailable, "{:?} is not on a local disk", path.native());
   if (bytes.empty()) {
     unlink(path.c_str());
   } else {
@@ -51,15 +53,17 @@ Status ReplaceDurably(const Path& path, const std::string& bytes) {
 
 FallbackDirectory::FallbackDirectory(PosixRuntime& runtime, std::string state_directory, std::string directory)
     : runtime_(runtime), state_directory_(std::move(state_directory)), directory_(std::move(directory)) {
-  if (!directory_.empty() && GetDevice(directory_) == GetDevice(state_directory_)) directory_.clear();
+  if (directory_.empty()) return;
+  if (!IsLocalPath(directory_) || GetDevice(directory_) == GetDevice(state_directory_)) directory_.clear();
 }
 
 std::string FallbackDirectory::GetKey(const std::string& state_path) const {
-  return fmt::format("{:016x}", ComputeChecksum(state_directory_ + '/' + state_path));
+  return fmt::format("{:016x}", ComputeChecksum(GetAbsoluteStatePath(state_path)));
 }
 
 std::optional<std::string> FallbackDirectory::LoadBytes(const std::string& state_path) const {
-  if (directory_.empty()) return std::nullopt;
+  // A file system may have been mounted on the path since the start.
+  if (directory_.empty() || !IsLocalPath(GetPath(state_path))) return std::nullopt;
   Result<std::string> bytes = ReadLocalFile(GetPath(state_path), kMaxFileBytes);
   return bytes.ok() ? std::optional(*std::move(bytes)) : std::nullopt;
 }

@@ -16,9 +16,11 @@ namespace rowan {
 
 class FallbackDirectory {
  public:
-  // Both paths are absolute. Nothing is saved if `directory` is empty, or on the file system of `state_directory`.
+  // Both paths are absolute. Nothing is saved if `directory` is empty, on the file system of `state_directory`, or not
+  // local (IsLocalPath): a home directory may be on the mount that this process serves.
   FallbackDirectory(PosixRuntime& runtime, std::string state_directory, std::string directory);
 
+  std::string GetAbsoluteStatePath(const std::string& state_path) const { return state_directory_ + '/' + state_path; }
   // Identifies the state file `state_path` among those of the host.
   std::string GetKey(const std::string& state_path) const;
 

@@ -61,7 +61,9 @@ Task<> SessionKeeper::LoadFloorCopies(bool has_saved_state) {
 void SessionKeeper::CreateVolatileFloor() {
   const FallbackDirectory* const fallback = FindFallbackDirectory();
   if (fallback == nullptr) return;
-  auto created = VolatileFloor::Create(fallback->GetKey(options_.state_path), volume_.id, reader_.floor());
+  auto created =
+      VolatileFloor::Create(fallback->GetKey(options_.state_path), fallback->GetAbsoluteStatePath(options_.state_path),
+                            volume_.id, reader_.floor());
   if (!created.ok()) return LogWarning("the floor is saved only once per second: {}", created.status());
   volatile_floor_ = *std::move(created);
   reader_.SetFloorCopy(&volatile_floor_->value());

@@ -42,16 +42,18 @@ Version VolatileFloor::Load(const std::string& key, VolumeId volume) {
 
 void VolatileFloor::Discard(const std::string& key) { shm_unlink(GetObjectName(key).c_str()); }
 
-Result<std::unique_ptr<VolatileFloor>> VolatileFloor::Create(const std::string& key, VolumeId volume, Version floor) {
+Result<std::unique_ptr<VolatileFloor>> VolatileFloor::Create(const std::string& key, const std::string& state_path,
+                                                             VolumeId volume, Version floor) {
   static_assert(sizeof(Record) == sizeof(RecordWords));
   Discard(key);
   const std::string name = GetObjectName(key);
   const FileDescriptor file(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, 0600));
   // The write also allocates the page, so that no store fails on a full file system.
   const RecordWords words{volume.value(), floor.value()};
+  const std::string content = std::string(reinterpret_cast<const char*>(words.data()), sizeof(words)) + state_path;
   struct stat attributes{};
   void* address = MAP_FAILED;
-  if (file.is_valid() && write(file.get(), words.data(), sizeof(words)) == sizeof(words) &&
+  if (file.is_valid() && write(file.get(), content.data(), content.size()) == std::ssize(content) &&
       fstat(file.get(), &attributes) == 0) {
     address = mmap(nullptr, sizeof(Record), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   }

@@ -20,8 +20,10 @@ class VolatileFloor {
   // `key` names a state file among those of the host. Returns Version() if there is no copy for `volume`.
   static Version Load(const std::string& key, VolumeId volume);
   static void Discard(const std::string& key);
-  // Replaces any earlier copy, to which a lazily unmounted client may still be writing.
-  static Result<std::unique_ptr<VolatileFloor>> Create(const std::string& key, VolumeId volume, Version floor);
+  // Replaces any earlier copy, to which a lazily unmounted client may still be writing. `state_path` follows the
+  // floor in the object, so that whoever deletes a state directory can find its objects.
+  static Result<std::unique_ptr<VolatileFloor>> Create(const std::string& key, const std::string& state_path,
+                                                       VolumeId volume, Version floor);
 
   VolatileFloor(const VolatileFloor&) = delete;
   VolatileFloor& operator=(const VolatileFloor&) = delete;

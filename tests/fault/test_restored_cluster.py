@@ -12,6 +12,7 @@ import nbd
 import pytest
 
 from harness import CommandError, wait_until
+from harness.cluster import remove_volatile_floors
 
 
 @pytest.fixture
@@ -182,3 +183,11 @@ def test_release_mount_refuses_restored_cluster_that_has_retired_its_floor(clust
     publish_version("three")
     later_client.start()
     assert (later_client.path / "current/assets/version").read_text() == "three"
+
+
+def test_shared_memory_of_a_killed_client_is_found_by_its_state_directory(cluster):
+    server, memory_paths = kill_nbd_server_before_it_saves_its_floor(cluster)
+    remove_volatile_floors(cluster.root / "client")
+    assert memory_paths and all(path.exists() for path in memory_paths)
+    remove_volatile_floors(server.state_directory)
+    assert not any(path.exists() for path in memory_paths)

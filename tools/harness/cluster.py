@@ -20,6 +20,16 @@ from harness.processes import (ROWAN_BINARY, find_pid_file_owner, find_rowan_pro
 
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|SIG[A-Z]+ received", re.IGNORECASE)
 CRASH_REPORT_LINE_COUNT = 150
+FLOOR_RECORD_BYTES = 16
+
+
+def remove_volatile_floors(directory: Path) -> None:
+    """Removes the shared memory that killed clients have left for state files below `directory`."""
+    prefixes = tuple(os.fsencode(path) + b"/" for path in (directory, directory.resolve()))
+    for path in Path("/dev/shm").glob("rowan-floor-*"):
+        with contextlib.suppress(OSError):
+            if path.read_bytes().startswith(prefixes, FLOOR_RECORD_BYTES):
+                path.unlink()
 
 
 @dataclass
@@ -261,4 +271,5 @@ class Cluster:
             child.wait()
         for reservation in self._port_reservations.values():
             reservation.close()
+        remove_volatile_floors(self.root)
         shutil.rmtree(self.root)
