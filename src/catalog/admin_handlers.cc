@@ -16,7 +16,6 @@ namespace rowan {
 namespace {
 
 constexpr Duration kVolumeCreationTimeout = 5s;
-constexpr Duration kShardCallTimeout = 1500ms;
 
 // The log entry for each request.
 auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodesCommand>(request); }
@@ -155,6 +154,19 @@ Task<Result<Empty>> AdminHandlers::RecordRefusal(const PeerIdentity& peer, Reque
   co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;
 }
 
+template <typename Request>
+Task<Status> AdminHandlers::PrepareName(const PeerIdentity& peer, Request request, std::string name,
+                                        std::vector<RecordVolumeDeletionRequest> deletions) {
+  if (replica_.state().requests.outcomes.contains(request.request_id)) co_return {};
+  for (const RecordVolumeDeletionRequest& deletion : deletions) {
+    Status refusal = co_await ReleaseName(replica_, monitor_, deletion, name);
+    if (refusal.ok()) continue;
+    const Result<Empty> result = co_await RecordRefusal(peer, request, std::move(refusal));
+    co_return result.status();
+  }
+  co_return {};
+}
+
 Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
   // A gateway creates mirrors for clients with a mirror grant.
   if (peer.role != Role::kAdmin && !request.mirror_source) {
@@ -164,20 +176,20 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& p
   }
   request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
   ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  // The shard controller releases the name. A volume that waits for that cannot be deleted, so a refusal comes first.
+  std::vector<RecordVolumeDeletionRequest> deletions = ListDeletionsToRecord(replica_.state(), request.name);
+  if (!deletions.empty() && !replica_.state().volume_names.contains(request.name) &&
+      !AreGatewaysInformed(replica_, monitor_, deletions.front())) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await PrepareName(peer, request, request.name, std::move(deletions)));
+  }
   co_return co_await HandleVolumeMutation(peer, std::move(request));
 }
 
 Task<Result<VolumeInfo>> AdminHandlers::HandleRestoreVolume(const PeerIdentity& peer, RestoreVolumeRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
-  if (!replica_.state().requests.outcomes.contains(request.request_id)) {
-    for (const RecordVolumeDeletionRequest& deletion : ListDeletionsToRecord(replica_.state(), request)) {
-      const Result<Empty> result =
-          co_await replica_.context().cluster.GetGroupClient(deletion.group).Call(deletion, kShardCallTimeout);
-      if (result.ok() || result.code() == ErrorCode::kStale) continue;
-      co_return MakeError(ErrorCode::kUnavailable, "shard {} must first record the deletion of volume {}: {}",
-                          deletion.group, deletion.volume, result.status());
-    }
-  }
+  const std::string name = request.new_name.empty() ? request.name : request.new_name;
+  ROWAN_CO_RETURN_IF_ERROR(co_await PrepareName(peer, request, name, ListDeletionsToRecord(replica_.state(), request)));
   co_return co_await HandleVolumeMutation(peer, std::move(request));
 }
 

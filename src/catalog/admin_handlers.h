@@ -9,6 +9,7 @@
 #include "catalog/staging_controller.h"
 #include "rpc/request_order.h"
 #include "rpc/schema/delegation.h"
+#include "rpc/schema/volume_name.h"
 
 namespace rowan {
 
@@ -36,6 +37,10 @@ class AdminHandlers {
   Task<Result<Empty>> HandleNodeStateChange(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<Empty>> RecordRefusal(const PeerIdentity& peer, Request request, Status refusal);
+  // Refuses `request`, which gives `name` to a volume, if a gateway could still confirm a name of one of `deletions`.
+  template <typename Request>
+  Task<Status> PrepareName(const PeerIdentity& peer, Request request, std::string name,
+                           std::vector<RecordVolumeDeletionRequest> deletions);
   Task<Result<VolumeInfo>> HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request);
   Task<Result<VolumeInfo>> HandleRestoreVolume(const PeerIdentity& peer, RestoreVolumeRequest request);
   Task<Result<VolumeInfo>> HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request);

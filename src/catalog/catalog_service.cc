@@ -55,7 +55,7 @@ Task<> CatalogService::State::LeadTerm(Term term) {
   TaskGroup controllers;
   controllers.Spawn(RunTopologyController(replica, monitor));
   controllers.Spawn(RunCatalogAnnouncer(replica));
-  controllers.Spawn(RunShardController(replica));
+  controllers.Spawn(RunShardController(replica, monitor));
   controllers.Spawn(publishes.Run());
   controllers.Spawn(staging.Run());
   controllers.Spawn(retirement.Run());

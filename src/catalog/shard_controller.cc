@@ -45,9 +45,13 @@ Task<> DeleteUntilAbsent(CatalogReplica& replica, Request request) {
   }
 }
 
-Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
-  for (const RecordVolumeDeletionRequest& deletion : ListDeletionsToRecord(replica.state(), record.info.name)) {
-    co_await DeleteUntilAbsent(replica, deletion);
+Task<> CreateVolume(CatalogReplica& replica, const NodeMonitor& monitor, VolumeRecord record) {
+  // The volume that had the name may be restored and moved meanwhile, so each attempt lists it again.
+  for (Backoff backoff(replica.runtime(), 10ms, 1s);; co_await backoff.Wait()) {
+    const auto deletions = ListDeletionsToRecord(replica.state(), record.info.name);
+    if (deletions.empty()) break;
+    const Status status = co_await ReleaseName(replica, monitor, deletions.front(), record.info.name);
+    if (status.ok()) break;
   }
   const VolumeCreation& creation = record.creation;
   const Status status = co_await CallUntilAnswered(
@@ -103,7 +107,7 @@ Task<> CleanUpSnapshots(CatalogReplica& replica, AttemptId attempt, SnapshotClea
 
 }  // namespace
 
-Task<> RunShardController(CatalogReplica& replica) {
+Task<> RunShardController(CatalogReplica& replica, const NodeMonitor& monitor) {
   Runtime& runtime = replica.runtime();
   const Duration restore_period = replica.options().volume_restore_period;
   KeyedTasks<VolumeId> volume_tasks(replica.changed());
@@ -113,7 +117,7 @@ Task<> RunShardController(CatalogReplica& replica) {
     for (const auto& [id, record] : state.volumes) {
       // A shard that has not started may still be formatted again, and must not hold data.
       if (record.phase == VolumePhase::kCreating && state.topology.groups.at(record.info.group).has_started) {
-        volume_tasks.SpawnUnlessRunning(id, CreateVolume(replica, record));
+        volume_tasks.SpawnUnlessRunning(id, CreateVolume(replica, monitor, record));
       } else if (record.phase == VolumePhase::kDeleted &&
                  runtime.GetWallTime() - record.deletion_time >= restore_period) {
         volume_tasks.SpawnUnlessRunning(

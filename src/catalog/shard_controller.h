@@ -3,10 +3,11 @@
 #pragma once
 
 #include "catalog/catalog_replica.h"
+#include "catalog/node_monitor.h"
 
 namespace rowan {
 
 // Runs until it is cancelled.
-Task<> RunShardController(CatalogReplica& replica);
+Task<> RunShardController(CatalogReplica& replica, const NodeMonitor& monitor);
 
 }  // namespace rowan

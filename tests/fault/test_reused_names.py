@@ -1,7 +1,9 @@
 """Under `mount --all`, a name leads to its current volume or to an error, also if a server has missed its reuse."""
 
+import contextlib
 import errno
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -66,3 +68,81 @@ def test_call_whose_lookup_has_timed_out_does_not_reach_the_old_volume(cluster):
         wait([call], 5)
         cluster.start_node("gateway-0")
         assert isinstance(call.exception(), OSError)
+
+
+@pytest.mark.parametrize("is_reused", [True, False])
+def test_descriptor_from_a_lookup_that_has_timed_out_does_not_reach_the_old_volume(cluster, request, is_reused):
+    root = mount_all_volumes(cluster, 4)
+    (root / "shots/frame").write_text("old")
+    cluster.kill_nodes("gateway-0")
+    if is_reused:
+        cluster.run("volume", "delete", "shots", "--force")
+        cluster.run("volume", "restore", "shots", "archive")
+        cluster.run("volume", "create", "shots")
+    time.sleep(1.25)  # The kernel caches the name for 1 s.
+    # As `cp` opens its target: no request follows the lookup.
+    directory = os.open(root / "shots", os.O_PATH | os.O_DIRECTORY)
+    request.addfinalizer(lambda: os.close(directory))
+    cluster.start_node("gateway-0")
+    cluster.wait_until_healthy()
+
+    def create_directory(name):
+        with contextlib.suppress(OSError):
+            os.mkdir(name, dir_fd=directory)
+            return True
+        return False
+
+    if not is_reused:
+        wait_until(lambda: create_directory("new"), "the descriptor works again")
+        return
+    assert not any(create_directory(f"first-{index}") for index in range(3))
+    with ThreadPoolExecutor(1) as executor:
+        assert not executor.submit(create_directory, "second").result()
+        wait_until(lambda: executor.submit(is_read_successful, root / "archive/frame").result(), "the new name works")
+    assert not create_directory("third")
+    assert os.listdir(root / "archive") == ["frame"]
+    assert os.listdir(root / "shots") == []
+
+
+def lose_cell_and_delete_volume(cluster):
+    cluster.kill_nodes("meta-3", "meta-4", "meta-5")
+    cluster.run("volume", "delete", "shots", "--force", "--purge")
+
+
+def test_name_of_a_volume_in_a_lost_cell_can_be_reused(cluster):
+    lose_cell_and_delete_volume(cluster)
+    cluster.run("volume", "create", "shots")
+    (mount_all_volumes(cluster, 30) / "shots/frame").write_text("new")
+
+
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_name_is_refused_while_neither_its_shard_nor_a_gateway_knows_of_the_deletion(cluster, is_removed):
+    cluster.kill_nodes("gateway-1")
+    lose_cell_and_delete_volume(cluster)
+    result = cluster.run("volume", "create", "shots", check=False)
+    assert result.returncode != 0
+    assert "shard 3" in result.stderr and "gateway-1" in result.stderr
+    if is_removed:
+        cluster.run("node", "remove", "gateway-1", "--force")
+    else:
+        cluster.start_node("gateway-1")
+    wait_until(lambda: cluster.run("volume", "create", "shots", check=False).returncode == 0, "the name is free")
+
+
+@pytest.mark.xfail(reason="fence5-3: another thread's descriptor is taken for one of the volume's new name",
+                   raises=AssertionError)
+def test_descriptor_of_another_thread_does_not_reach_the_old_volume_after_its_new_name_was_used(cluster, request):
+    root = mount_all_volumes(cluster, 4)
+    (root / "shots/frame").write_text("old")
+    cluster.kill_nodes("gateway-0")
+    cluster.run("volume", "delete", "shots", "--force")
+    cluster.run("volume", "restore", "shots", "archive")
+    cluster.run("volume", "create", "shots")
+    with ThreadPoolExecutor(1) as executor:
+        directory = executor.submit(os.open, root / "shots", os.O_PATH | os.O_DIRECTORY).result()
+    request.addfinalizer(lambda: os.close(directory))
+    cluster.start_node("gateway-0")
+    wait_until(lambda: is_read_successful(root / "archive/frame"), "the new name works")
+    with contextlib.suppress(OSError):
+        os.mkdir("new", dir_fd=directory)
+    assert os.listdir(root / "archive") == ["frame"]

@@ -156,6 +156,12 @@ FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node,
     fuse_reply_err(request, EIO);
     return nullptr;
   }
+  if (volume != nullptr && use != Use::kHandleChange && volume->GetNodeMap().GetInode(node) == kRootInode &&
+      volume_list_.NeedsConfirmation(request, volume->state.id)) {
+    connection_.StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
+                             ConfirmNameAndRepeat(request, volume->state.id));
+    return nullptr;
+  }
   const bool is_detached = volume != nullptr && !volume->attachment.file_system;
   if (is_detached && (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != kRootInode)) {
     connection_.StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
@@ -206,6 +212,12 @@ bool RoutingFileSystem::ConvertOtherNode(fuse_req_t request, fuse_ino_t node, fu
 Task<Status> RoutingFileSystem::SyncVolumes(fuse_req_t request) {
   ROWAN_CO_RETURN_IF_ERROR(co_await volumes_.FlushOpenFiles());
   co_return ReplySuccess(request);
+}
+
+Task<Status> RoutingFileSystem::ConfirmNameAndRepeat(fuse_req_t request, VolumeId volume) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await volume_list_.ConfirmName(volume));
+  connection_.DispatchAgain(request);
+  co_return Status{};
 }
 
 Task<Status> RoutingFileSystem::AttachAndRepeat(fuse_req_t request, VolumeTable::Volume& volume) {

@@ -93,9 +93,17 @@ Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*direc
   std::erase_if(failed_lookups_, [&](const FailedLookup& lookup) {
     return (thread_id != 0 && lookup.thread_id == thread_id) || lookup.expiry_time <= runtime().Now();
   });
+  const VolumeId volume = volumes_.GetVolume(known->second.node).state.id;
   if (!resolved.ok()) {
-    failed_lookups_.push_back(
-        {thread_id, volumes_.GetVolume(known->second.node).state.id, runtime().Now() + kFailedLookupLifetime});
+    failed_lookups_.push_back({thread_id, volume, runtime().Now() + kFailedLookupLifetime});
+    UnconfirmedName& unconfirmed = unconfirmed_names_[volume];
+    unconfirmed.name = name;
+    unconfirmed.thread_ids.insert(thread_id);
+    unconfirmed.has_other_name = false;
+  } else if (const auto found = unconfirmed_names_.find(volume); found != unconfirmed_names_.end()) {
+    found->second.has_other_name = true;
+    found->second.thread_ids.erase(thread_id);
+    if (found->second.name == name || found->second.thread_ids.empty()) unconfirmed_names_.erase(found);
   }
   fuse_entry_param entry = MakeEntry(known->second.attributes, known->second.node, 0);
   if (resolved.ok() && resolved->is_cacheable) {
@@ -112,6 +120,24 @@ bool VolumeListFileSystem::TakeFailedLookup(fuse_req_t request, VolumeId volume)
   if (found == failed_lookups_.end()) return false;
   failed_lookups_.erase(found);
   return true;
+}
+
+bool VolumeListFileSystem::NeedsConfirmation(fuse_req_t request, VolumeId volume) const {
+  const auto found = unconfirmed_names_.find(volume);
+  return found != unconfirmed_names_.end() &&
+         (!found->second.has_other_name || found->second.thread_ids.contains(fuse_req_ctx(request)->pid));
+}
+
+// After ESTALE the kernel repeats the lookups of a path, so only a call on a descriptor fails.
+Task<Status> VolumeListFileSystem::ConfirmName(VolumeId volume) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo info, co_await pool_.Call(DescribeVolumeRequest{volume}));
+  const auto found = unconfirmed_names_.find(volume);
+  if (found == unconfirmed_names_.end()) co_return Status{};
+  if (found->second.name != info.name) {
+    co_return MakeError(ErrorCode::kStale, "volume {} is no longer named {:?}", volume, found->second.name);
+  }
+  unconfirmed_names_.erase(found);
+  co_return Status{};
 }
 
 Task<Status> VolumeListFileSystem::FetchVolumes() {

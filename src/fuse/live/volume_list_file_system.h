@@ -5,6 +5,9 @@
 // for that: every request for a deleted volume fails with ESTALE, upon which the kernel looks the name up again.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "fuse/live/volume_table.h"
 
 namespace rowan {
@@ -16,8 +19,20 @@ class VolumeListFileSystem final : public FileSystem {
   // Whether the last lookup of the thread of `request` led to `volume` by a name that no server had confirmed. The
   // request must then fail, even if the outage has just ended. Returns true once for each such lookup.
   bool TakeFailedLookup(fuse_req_t request, VolumeId volume);
+  // Whether `request`, which is for the root of `volume`, may come from a descriptor that such a lookup has given out.
+  bool NeedsConfirmation(fuse_req_t request, VolumeId volume) const;
+  // Fails with kStale if `volume` has lost the name of that lookup.
+  Task<Status> ConfirmName(VolumeId volume);
 
  private:
+  struct UnconfirmedName {
+    std::string name;
+    // Those whose last lookup of the volume has failed.
+    std::set<pid_t> thread_ids;
+    // A lookup of another name has led to the volume. Only `thread_ids` can then be told from its users.
+    bool has_other_name = false;
+  };
+
   struct FailedLookup {
     pid_t thread_id = 0;
     VolumeId volume;
@@ -51,6 +66,7 @@ class VolumeListFileSystem final : public FileSystem {
   Attributes root_attributes_;
   absl::flat_hash_map<std::string, KnownName> known_names_;
   std::vector<FailedLookup> failed_lookups_;
+  std::map<VolumeId, UnconfirmedName> unconfirmed_names_;
   // Fetched when a listing starts or the root's attributes have expired, and sorted by cookie.
   std::vector<VolumeInfo> listed_volumes_;
   uint64_t listing_sequence_ = 0;  // Of the fetch of `listed_volumes_`.
