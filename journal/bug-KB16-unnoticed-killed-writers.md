@@ -30,7 +30,7 @@
   A restart of the mount forgets the signals of writers that have not closed the file yet.
 - **Cost:** some whole files are marked, such as the idle log of a service that SIGTERM has stopped; the entries of
   copy3-3 and copy3-4 list others. A hidden close of a changed file takes 10 ms more. A file that was open during a
-  signal is finished up to 5 s later. A writable mount has two perf events of 8 KiB for each CPU; on a loaded host
+  signal is finished up to 5 s later. A writable mount has three perf events of 8 KiB for each CPU; with two, on a loaded host
   with 32 CPUs, four mount commands took 107 to 135 ms instead of 84 to 116 ms.
 - **Test:** `tests/integration/test_signaled_writers.py`; the tests of killed children and hidden writers in
   `test_interrupted_writers.py`; `test_copy_that_ends_before_its_announced_size_stays_unfinished`.

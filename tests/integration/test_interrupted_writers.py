@@ -340,6 +340,38 @@ def test_killed_helper_outside_the_pid_namespace_leaves_no_mark(assets_cluster, 
     check_causes(assets_cluster, {})
 
 
+def run_job_with_killed_helper(path, last_command):
+    """On one CPU, the helper usually gets the lock owner of the `echo` that has exited before."""
+    run("taskset", "-c", str(min(os.sched_getaffinity(0))), "nice", "-n", "-20", "bash", "-c",
+        f"{{ /bin/echo header; {HELPER_COMMAND}; kill $!; wait; {last_command}; }} > $0", path)
+
+
+@requires_root
+def test_killed_helper_with_the_lock_owner_of_an_earlier_writer_leaves_no_mark(assets_cluster, namespaced_root):
+    for index in range(10):
+        run_job_with_killed_helper(namespaced_root / f"log-{index}", "/bin/echo rest")
+    check_causes(assets_cluster, {})
+
+
+@requires_root
+@pytest.mark.xfail(reason="mount5-6: without a later write, the helper looks like a writer that has closed a duplicate",
+                   raises=AssertionError, strict=False)
+def test_helper_with_the_lock_owner_of_the_last_writer_leaves_no_mark(assets_cluster, namespaced_root):
+    for index in range(10):
+        run_job_with_killed_helper(namespaced_root / f"log-{index}", "true")
+    check_causes(assets_cluster, {})
+
+
+@requires_root
+@pytest.mark.xfail(reason="KB16: a later write makes a writer that has closed a duplicate look like a helper",
+                   raises=AssertionError, strict=False)
+def test_hidden_writer_that_has_closed_a_duplicate_marks_a_file_that_another_continues(assets_cluster, namespaced_root):
+    with open(namespaced_root / "half", "ab", buffering=0) as file:
+        run_writer(file.name, "os.write(descriptor, b'x'); os.close(os.dup(descriptor)); " + KILL_STATEMENT)
+        file.write(b"footer")
+    check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
 @requires_root
 def test_later_request_refutes_a_signal_during_a_close_outside_the_pid_namespace(assets_cluster, namespaced_root):
     # The signal arrives while the mount waits for one, before the first write to the file.

@@ -2,14 +2,16 @@
 
 import fcntl
 import os
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from mount_support import requires_root, start_python, try_lock
-from test_interrupted_writers import PRELUDE, check_causes, make_handler_script, run_writer
+from mount_support import MIB, requires_root, start_python, try_lock
+from test_interrupted_writers import PRELUDE, check_causes, make_handler_script, run_writer, wait_until_blocked
 
 pytestmark = [requires_root, pytest.mark.skipif("tracefs" not in Path("/proc/filesystems").read_text(),
                                                 reason="the kernel has no tracepoints")]
@@ -103,3 +105,130 @@ while True: time.sleep(0.1)""", mount.path / "half")
     writer.terminate()
     assert writer.wait(60) == 143
     check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
+def test_writer_that_has_closed_a_duplicate_before_its_signal_marks_its_file(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    prelude = """signal.signal(signal.SIGTERM, lambda *_: (os.close(descriptor), os._exit(0)))
+os.write(descriptor, b'half'); """
+    for name, duplicate in (("duplicate", "os.dup(descriptor)"), ("reopened", "os.open(sys.argv[1], os.O_WRONLY)")):
+        run_writer(root / name, f"{prelude}os.close({duplicate}); signal.raise_signal(signal.SIGTERM)")
+    subprocess.run(["bash", "-c", "trap 'exit 0' TERM; exec 3> $0; echo half >&3; kill $$; echo rest >&3",
+                    root / "shell"], timeout=60)
+    check_causes(assets_cluster, dict.fromkeys(("/duplicate", "/reopened", "/shell"), "writer-killed"))
+
+
+def test_synced_writes_and_later_changes_of_any_kind_leave_no_mark(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    prelude = "signal.signal(signal.SIGTERM, lambda *_: 0); terminate = lambda: signal.raise_signal(signal.SIGTERM)\n"
+    write = "os.write(descriptor, b'data'); "
+    for name, script in {
+        "o-sync": f"os.close(descriptor); descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC); "
+                  f"{write} terminate()",
+        "mapped": f"{write} mapping = mmap.mmap(descriptor, 4); terminate(); mapping[:] = b'full'; mapping.close()",
+        "truncated": f"{write} terminate(); os.ftruncate(descriptor, 100)",
+        "child": f"{write} terminate(); import subprocess; subprocess.run(['echo', 'rest'], stdout=descriptor)",
+    }.items():
+        run_writer(root / name, prelude + script)
+    check_causes(assets_cluster, {})
+
+
+@pytest.mark.parametrize("writes_after_close", [True, False])
+def test_takeover_leaves_no_mark_for_a_writer_that_has_survived_a_signal(assets_cluster, writes_after_close):
+    mount = assets_cluster.mount("assets")
+    # The mount waits 5 s for an exit, and nothing shows the end of that wait.
+    statement = "os.write(descriptor, b'c')" if writes_after_close else "time.sleep(8)"
+    writer = start_python(PRELUDE + f"""signal.signal(signal.SIGTERM, lambda *_: 0)
+os.write(descriptor, b'a'); signal.raise_signal(signal.SIGTERM); os.write(descriptor, b'b')
+os.close(os.dup(descriptor)); {statement}; print(flush=True); input(); os.close(descriptor)""", mount.path / "whole")
+    assert writer.stdout.readline()
+    mount.start()
+    writer.communicate("\n", 60)
+    check_causes(assets_cluster, {})
+
+
+def test_exit_status_decides_after_a_hangup(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    for exit_code in (0, 1):
+        run_writer(root / str(exit_code), f"""signal.signal(signal.SIGHUP, lambda *_: os.close(descriptor))
+os.write(descriptor, b'data'); signal.raise_signal(signal.SIGHUP); os._exit({exit_code})""")
+    check_causes(assets_cluster, {"/1": "writer-killed"})
+
+
+def start_pinned_writer(path):
+    """Returns a writer that gives up on SIGTERM, and a function that handles a number of signals on its CPU."""
+    cpu = max(os.sched_getaffinity(0))
+    writer = start_python(PRELUDE + f"""os.sched_setaffinity(0, [{cpu}])
+signal.signal(signal.SIGTERM, lambda *_: (os.close(descriptor), os._exit(143)))
+os.write(descriptor, b'half'); print(flush=True)
+while True: time.sleep(0.1)""", path)
+    assert writer.stdout.readline()
+
+    def handle_signals(count):
+        script = f"trap : TERM; for i in {{1..{count}}}; do kill $$; done"
+        subprocess.run(["taskset", "-c", str(cpu), "bash", "-c", script], check=True, timeout=60)
+
+    return writer, handle_signals
+
+
+@pytest.mark.parametrize("is_mount_paused", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="KB16: a full ring drops the writer's signal", raises=AssertionError))])
+def test_earlier_signals_of_other_processes_do_not_hide_that_of_a_writer(assets_cluster, is_mount_paused):
+    mount = assets_cluster.mount("assets")
+    writer, handle_signals = start_pinned_writer(mount.path / "half")
+    if is_mount_paused:
+        os.kill(mount.get_pid(), signal.SIGSTOP)
+    try:
+        # Together they exceed a ring. A larger burst would also overflow the rings of concurrent tests' mounts.
+        for _ in range(8):
+            handle_signals(40)
+            time.sleep(0.5)
+        writer.terminate()
+        if is_mount_paused:
+            wait_until_blocked(writer)
+    finally:
+        os.kill(mount.get_pid(), signal.SIGCONT)
+    assert writer.wait(60) == 143
+    check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
+@pytest.mark.xfail(reason="KB16: the tracepoint does not show a signal that sigwait receives", raises=AssertionError)
+def test_writer_that_gives_up_after_sigwait_marks_its_file(assets_cluster):
+    run_writer(assets_cluster.mount("assets").path / "half", """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); signal.sigwait([signal.SIGTERM])
+os.close(descriptor); os._exit(143)""")
+    check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
+def test_closes_of_a_signaled_writer_do_not_stall_page_faults(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    (root / "texture").write_bytes(bytes(4 * MIB))
+    writer = start_python("""import mmap, os, resource, signal, sys, time
+resource.setrlimit(resource.RLIMIT_NOFILE, (2048, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+signal.signal(signal.SIGTERM, lambda *_: 0); os.chdir(sys.argv[1])
+mapping = mmap.mmap(os.open("texture", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+descriptors = [os.open(str(index), os.O_WRONLY | os.O_CREAT) for index in range(1100)]
+signal.raise_signal(signal.SIGTERM)
+close_time = time.monotonic()
+for descriptor in descriptors: os.close(descriptor)
+fault_time = time.monotonic(); mapping[len(mapping) // 2]
+print(time.monotonic() - fault_time, time.monotonic() - close_time)""", root)
+    fault_seconds, total_seconds = map(float, writer.communicate(timeout=120)[0].split())
+    assert fault_seconds < 2 or total_seconds < 5, "the page fault has waited until a RELEASE timed out"
+    check_causes(assets_cluster, {})
+
+
+def test_restart_of_the_mount_ends_the_handles_of_answered_releases(assets_cluster):
+    mount = assets_cluster.mount("assets")
+    writer = start_python("""import os, signal, sys
+signal.signal(signal.SIGTERM, lambda *_: 0); os.chdir(sys.argv[1])
+descriptors = [os.open(str(index), os.O_WRONLY | os.O_CREAT) for index in range(300)]
+signal.raise_signal(signal.SIGTERM)
+for descriptor in descriptors: os.close(descriptor)
+print(flush=True); input(); sys.exit(1)""", mount.path)
+    assert writer.stdout.readline()
+    mount.kill_server()
+    writer.communicate("\n", 60)
+    wait_until(lambda: "open" not in {entry["cause"] for entry in
+                                      assets_cluster.run_json("volume", "unfinished", "assets")}, "no file is open")

@@ -55,7 +55,8 @@ class SimulatedCallers final : public CallerInspector {
   std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t) override { return nullptr; }
   bool HasExited(pid_t) override { return false; }
   pid_t FindProcess(pid_t id) override { return id; }
-  uint64_t FindLastTerminationSignal(pid_t) override { return 0; }
+  uint64_t CountSignals() override { return 0; }
+  HandledSignals FindHandledSignals(pid_t) override { return {}; }
   bool IsUnmountCommand(pid_t) override { return false; }
   bool IsSambaServer(pid_t) override { return false; }
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }

@@ -60,6 +60,12 @@ enum class ExitKind : uint8_t {
   kKilled,
 };
 
+// The value of CallerInspector::CountSignals when a process last ran a handler, or 0 if none is known.
+struct HandledSignals {
+  uint64_t last_termination = 0;  // SIGINT or SIGTERM.
+  uint64_t last_hangup = 0;       // SIGHUP, SIGQUIT or SIGXCPU, after which many programs continue.
+};
+
 class ProcessMonitor {
  public:
   virtual ~ProcessMonitor() = default;
@@ -104,9 +110,10 @@ class CallerInspector {
 
   // Its process, whose id is 0 if it is unknown.
   virtual pid_t FindProcess(pid_t thread_id) = 0;
-  // Grows whenever the process runs a handler for SIGINT or SIGTERM. Always 0 where that cannot be observed.
-  virtual uint64_t FindLastTerminationSignal(pid_t process_id) = 0;
-  // May return null, unless FindLastTerminationSignal has returned a signal.
+  // Grows whenever any process runs a handler for one of HandledSignals. Always 0 where that cannot be observed.
+  virtual uint64_t CountSignals() = 0;
+  virtual HandledSignals FindHandledSignals(pid_t process_id) = 0;
+  // May return null, unless FindHandledSignals has returned a signal.
   virtual std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) = 0;
   virtual bool IsUnmountCommand(pid_t thread_id) = 0;
   virtual bool IsSambaServer(pid_t process_id) = 0;

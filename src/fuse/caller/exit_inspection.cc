@@ -26,6 +26,7 @@ constexpr uint64_t kForkedWithoutExecFlag = 0x40;  // PF_FORKNOEXEC.
 constexpr uint64_t kSignaledFlag = 0x400;          // PF_SIGNALED.
 // By convention, a program that exits because of signal N has this exit code plus N.
 constexpr int kSignalExitCodeBase = 128;
+constexpr Duration kRingDrainInterval = 100ms;
 
 // The first version of struct pidfd_info, which is newer than Debian 12's headers.
 struct PidfdInfo {
@@ -139,6 +140,10 @@ void ProcInspector::StartProcessEvents() {
   constexpr std::array kRoutineSignals{SIGALRM, SIGCHLD, SIGCONT, SIGIO, SIGPROF, SIGURG, SIGVTALRM, SIGWINCH};
   Status status = termination_signals_.Start(fmt::format("sig == {} || sig == {}", SIGINT, SIGTERM));
   if (status.ok()) {
+    ring_drains_.Spawn(DrainSignalRings());
+    status = hangup_signals_.Start(fmt::format("sig == {} || sig == {} || sig == {}", SIGHUP, SIGQUIT, SIGXCPU));
+  }
+  if (status.ok()) {
     status = other_signals_.Start(
         fmt::format("sig < {} && sig != {}", __SIGRTMIN, fmt::join(kRoutineSignals, " && sig != ")));
   }
@@ -146,6 +151,21 @@ void ProcInspector::StartProcessEvents() {
   if (HasPidfdExitStatus()) return;
   status = exit_listener_.Start(runtime_);
   if (!status.ok()) LogInfo("a killed writer that has only a clean mapping may look finished: {}", status);
+}
+
+uint64_t ProcInspector::CountSignals() {
+  termination_signals_.DrainRings();
+  hangup_signals_.DrainRings();
+  return signal_count_;
+}
+
+// Otherwise the signals of other processes would fill the rings of an idle mount.
+Task<> ProcInspector::DrainSignalRings() {
+  while (true) {
+    co_await runtime_.Sleep(kRingDrainInterval);
+    CountSignals();
+    other_signals_.DrainRings();
+  }
 }
 
 void ProcInspector::RecordFailedExit(pid_t process_id, int wait_status) {

@@ -45,8 +45,9 @@ class ProcInspector final : public CallerInspector {
   bool HasExited(pid_t thread_id) override { return HasThreadExited(thread_id); }
   pid_t FindProcess(pid_t thread_id) override;
   std::shared_ptr<ProcessMonitor> MonitorProcess(pid_t process_id) override;
-  uint64_t FindLastTerminationSignal(pid_t process_id) override {
-    return termination_signals_.FindLastSignal(process_id);
+  uint64_t CountSignals() override;
+  HandledSignals FindHandledSignals(pid_t process_id) override {
+    return {termination_signals_.FindLastSignal(process_id), hangup_signals_.FindLastSignal(process_id)};
   }
   bool IsUnmountCommand(pid_t thread_id) override;
   bool IsSambaServer(pid_t process_id) override;
@@ -61,6 +62,7 @@ class ProcInspector final : public CallerInspector {
   class PidfdMonitor;
   using FileUsers = Result<std::vector<ThreadProgress>>;
 
+  Task<> DrainSignalRings();
   // For an exiting thread. False only if no signal that could make a program fail has reached its process.
   bool MayHaveHandledSignal(pid_t thread_id);
   void RecordFailedExit(pid_t process_id, int wait_status);
@@ -77,9 +79,12 @@ class ProcInspector final : public CallerInspector {
   Batcher<InodeId, FileUsers> user_scans_;        // The same.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
   LruCache<pid_t, std::weak_ptr<PidfdMonitor>> process_monitors_;
-  SignalTracer termination_signals_;
-  SignalTracer other_signals_;  // Separate, because a JVM handles so many that their ring overflows.
+  uint64_t signal_count_ = 0;
+  SignalTracer termination_signals_{signal_count_};
+  SignalTracer hangup_signals_{signal_count_};
+  SignalTracer other_signals_{signal_count_};  // Separate, because a JVM handles so many that their ring overflows.
   ExitListener exit_listener_{[this](pid_t process_id, int wait_status) { RecordFailedExit(process_id, wait_status); }};
+  TaskGroup ring_drains_;
 };
 
 }  // namespace rowan

@@ -55,7 +55,7 @@ Result<uint64_t> ReadEventId() {
 
 }  // namespace
 
-SignalTracer::SignalTracer() : last_signals_(kMaxProcessCount) {}
+SignalTracer::SignalTracer(uint64_t& signal_count) : last_signals_(kMaxProcessCount), signal_count_(signal_count) {}
 
 SignalTracer::~SignalTracer() {
   for (perf_event_mmap_page* ring : rings_) munmap(ring, GetRingBytes());
@@ -85,8 +85,12 @@ Status SignalTracer::Start(const std::string& signal_filter) {
   return {};
 }
 
-uint64_t SignalTracer::FindLastSignal(pid_t process_id) {
+void SignalTracer::DrainRings() {
   for (perf_event_mmap_page* ring : rings_) ReadSamples(*ring);
+}
+
+uint64_t SignalTracer::FindLastSignal(pid_t process_id) {
+  DrainRings();
   const uint64_t* const sequence_number = last_signals_.Find(process_id);
   return sequence_number != nullptr ? *sequence_number : 0;
 }

@@ -17,13 +17,16 @@ namespace rowan {
 
 class SignalTracer {
  public:
-  SignalTracer();
+  // `signal_count` numbers the signals. Tracers that share it have comparable sequence numbers.
+  explicit SignalTracer(uint64_t& signal_count);
   SignalTracer(const SignalTracer&) = delete;
   SignalTracer& operator=(const SignalTracer&) = delete;
   ~SignalTracer();
 
   // `signal_filter` selects the signals by their number `sig`, in the syntax of ftrace's event filters.
   Status Start(const std::string& signal_filter);
+  // Reads the new samples. The kernel drops those that a full ring has no space for.
+  void DrainRings();
   // The sequence number of the last signal that the process has handled, or 0 if none is known.
   uint64_t FindLastSignal(pid_t process_id);
   // `start_ticks` is the process's start time in /proc/PID/stat. True also if a sample may be missing since then.
@@ -34,7 +37,7 @@ class SignalTracer {
 
   std::vector<perf_event_mmap_page*> rings_;  // One for each online CPU. A mapping keeps its event open.
   LruCache<pid_t, uint64_t> last_signals_;
-  uint64_t signal_count_ = 0;
+  uint64_t& signal_count_;
   uint64_t complete_since_ticks_ = UINT64_MAX;
 };
 

@@ -6,67 +6,134 @@ namespace rowan {
 namespace {
 
 constexpr Duration kExitTimeout = 5s;
-constexpr Duration kExitPollInterval = 10ms;
+constexpr Duration kMinExitPollInterval = 10ms;
+constexpr Duration kMaxExitPollInterval = 500ms;
+// At multiples of this size, `writers_` drops the processes that have exited. A job's log can have any number of them.
+constexpr size_t kPruningInterval = 64;
 
 }  // namespace
 
-void SignaledWriters::RecordChange(pid_t thread_id, bool has_data) {
-  if (thread_id == 0) return;
+pid_t SignaledWriters::FindProcess(pid_t thread_id) {
+  if (thread_id == 0) return 0;
   if (last_writer_ids_.first != thread_id) {
-    last_writer_ids_ = {thread_id, writers_.contains(thread_id) ? thread_id : inspector_.FindProcess(thread_id)};
+    const auto found = writers_.lower_bound({thread_id, 0});
+    const bool is_process = found != writers_.end() && found->first.first == thread_id;
+    last_writer_ids_ = {thread_id, is_process ? thread_id : inspector_.FindProcess(thread_id)};
   }
-  const pid_t process_id = last_writer_ids_.second;
+  return last_writer_ids_.second;
+}
+
+SignaledWriters::Writer& SignaledWriters::InsertWriter(WriterKey key, uint64_t signal_count) {
+  const auto [entry, is_new] = writers_.try_emplace(key, Writer{signal_count});
+  if (is_new && writers_.size() % kPruningInterval == 0) {
+    std::erase_if(writers_, [&](const auto& other) {
+      return other.first.first != key.first && inspector_.HasExited(other.first.first);
+    });
+  }
+  return entry->second;
+}
+
+void SignaledWriters::AddWriter(pid_t thread_id) {
+  if (const pid_t process_id = FindProcess(thread_id)) {
+    InsertWriter({process_id, kUnknownHandle}, inspector_.CountSignals());
+  }
+}
+
+void SignaledWriters::RecordChange(pid_t thread_id, uint64_t handle, bool has_unsynced_data) {
+  const pid_t process_id = FindProcess(thread_id);
+  const uint64_t signal_count = inspector_.CountSignals();
+  // The kernel writes a page through any writable handle, and a child continues its parent's file through the same one.
+  const auto is_continued = [&](const WriterKey& key) {
+    return thread_id == 0 || key.first == process_id || key.second == handle || key.second == kUnknownHandle;
+  };
+  for (auto& [key, writer] : writers_) {
+    if (writer.signal_count_at_last_change && is_continued(key)) writer.signal_count_at_last_change = signal_count;
+  }
+  for (auto& [key, suspect] : suspects_) {
+    if (is_continued(key) && std::exchange(suspect.has_abandoned_file, false)) StartExpiration();
+  }
   if (process_id == 0) return;
-  const uint64_t signal = inspector_.FindLastTerminationSignal(process_id);
-  Writer& writer = writers_.try_emplace(process_id, Writer{signal}).first->second;
-  if (!has_data) return;
-  writer.signal_at_unsynced_write = signal;
-  // It has closed only a duplicate of its descriptor.
-  if (const auto found = suspects_.find(process_id); found != suspects_.end()) found->second.has_abandoned_file = false;
+  Writer& writer = InsertWriter({process_id, handle}, signal_count);
+  if (has_unsynced_data) writer.signal_count_at_last_change = signal_count;
+  // It has closed only a duplicate of its descriptor, so another close follows.
+  if (suspects_.erase({process_id, handle}) > 0) on_acquittal_();
 }
 
 void SignaledWriters::RecordSync() {
-  for (auto& [process_id, writer] : writers_) writer.signal_at_unsynced_write.reset();
+  for (auto& [key, writer] : writers_) writer.signal_count_at_last_change.reset();
 }
 
-void SignaledWriters::RecordClose(pid_t thread_id) {
+void SignaledWriters::RecordClose(pid_t thread_id, uint64_t handle) {
+  const pid_t process_id = writers_.empty() ? 0 : FindProcess(thread_id);
   last_writer_ids_ = {};
-  if (thread_id == 0 || writers_.empty()) return;
-  const auto found = writers_.find(writers_.contains(thread_id) ? thread_id : inspector_.FindProcess(thread_id));
-  if (found == writers_.end()) return;
-  const auto& [process_id, writer] = *found;
-  const uint64_t signal = inspector_.FindLastTerminationSignal(process_id);
-  if (signal <= writer.signal_at_first_change) {
-    writers_.erase(found);
-    return;
+  const WriterKey key{process_id, handle};
+  if (const auto entry = writers_.extract({process_id, kUnknownHandle})) {
+    Writer& writer = writers_.try_emplace(key, entry.mapped()).first->second;
+    writer = {std::min(writer.signal_count_at_first_change, entry.mapped().signal_count_at_first_change),
+              std::max(writer.signal_count_at_last_change, entry.mapped().signal_count_at_last_change)};
   }
-  suspects_[process_id] = {inspector_.MonitorProcess(process_id), runtime_.Now() + kExitTimeout,
-                           signal > writer.signal_at_unsynced_write.value_or(signal)};
+  const auto found = writers_.find(key);
+  if (found == writers_.end()) return;
+  const Writer& writer = found->second;
+  const HandledSignals signals = inspector_.FindHandledSignals(process_id);
+  if (std::max(signals.last_termination, signals.last_hangup) <= writer.signal_count_at_first_change) return;
+  suspects_[key] = {inspector_.MonitorProcess(process_id), runtime_.Now() + kExitTimeout,
+                    signals.last_termination > writer.signal_count_at_last_change.value_or(UINT64_MAX)};
+  StartExpiration();
+}
+
+void SignaledWriters::ForgetHandle(uint64_t handle) {
+  const auto has_handle = [handle](const auto& entry) { return entry.first.second == handle; };
+  std::erase_if(writers_, has_handle);
+  std::erase_if(suspects_, has_handle);
 }
 
 void SignaledWriters::ForgetSignals() {
   suspects_.clear();
-  for (auto& [process_id, writer] : writers_) writer = {inspector_.FindLastTerminationSignal(process_id)};
+  for (auto& [key, writer] : writers_) writer = {inspector_.CountSignals()};
 }
 
-Task<bool> SignaledWriters::WaitForSuspects() {
-  while (has_suspects()) {
-    bool has_killed_writer = false;
-    std::erase_if(suspects_, [&](const auto& entry) {
-      const auto& [process_id, suspect] = entry;
-      const std::optional<bool> has_failed = suspect.has_abandoned_file ? true : suspect.monitor->HasFailed();
-      if (!has_failed && runtime_.Now() < suspect.deadline) return false;
-      has_killed_writer |= has_failed.value_or(false);
-      writers_.erase(process_id);
-      return true;
-    });
-    if (has_killed_writer) {
-      suspects_.clear();
-      co_return true;
+bool SignaledWriters::HasSuspects(uint64_t handle) const {
+  return std::ranges::any_of(suspects_, [handle](const auto& entry) { return entry.first.second == handle; });
+}
+
+std::optional<bool> SignaledWriters::CountsAsKilled(const Suspect& suspect) const {
+  if (suspect.has_abandoned_file) return true;
+  const std::optional<bool> has_failed = suspect.monitor->HasFailed();
+  return has_failed || runtime_.Now() < suspect.deadline ? has_failed : false;
+}
+
+Task<bool> SignaledWriters::WaitForSuspects(uint64_t handle) {
+  for (Duration interval = kMinExitPollInterval;; interval = std::min(2 * interval, kMaxExitPollInterval)) {
+    bool is_decided = true;
+    for (const auto& [key, suspect] : suspects_) {
+      const std::optional<bool> is_killed = key.second == handle ? CountsAsKilled(suspect) : false;
+      if (is_killed == true) co_return true;
+      is_decided &= is_killed.has_value();
     }
-    if (has_suspects()) co_await runtime_.Sleep(kExitPollInterval);
+    if (is_decided) co_return false;
+    co_await runtime_.Sleep(interval);
   }
-  co_return false;
+}
+
+void SignaledWriters::StartExpiration() {
+  if (expirations_.size() > 0) return;
+  const uint64_t request_id = std::exchange(current_task_context, 0);
+  expirations_.Spawn(ExpireSuspects());
+  current_task_context = request_id;
+}
+
+Task<> SignaledWriters::ExpireSuspects() {
+  for (bool is_decided = false; !is_decided;) {
+    co_await runtime_.Sleep(kMaxExitPollInterval);
+    is_decided = true;
+    const size_t removed_count = std::erase_if(suspects_, [&](const auto& entry) {
+      const std::optional<bool> is_killed = CountsAsKilled(entry.second);
+      is_decided &= is_killed.has_value();
+      return is_killed == false;
+    });
+    if (removed_count > 0) on_acquittal_();
+  }
 }
 
 }  // namespace rowan

@@ -1,9 +1,11 @@
-// The writers of one open file that have handled SIGINT or SIGTERM between a change of that file and its close (I17).
+// The writers of one open file that have handled a signal between a change of that file and its close (I17).
 //
-// Their closes look regular. One that has written nothing since the signal has abandoned the file, unless its data was
-// synced. Any other may have completed the file or only flushed a buffer, so its exit status decides.
+// Their closes look regular. If nothing has continued the file since a SIGINT or SIGTERM, the writer has abandoned it,
+// unless its data was synced. Any other may have completed the file or only flushed a buffer, so its exit status
+// decides.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "fuse/caller/caller_inspector.h"
@@ -12,26 +14,36 @@ namespace rowan {
 
 class SignaledWriters {
  public:
-  SignaledWriters(Runtime& runtime, CallerInspector& inspector) : runtime_(runtime), inspector_(inspector) {}
+  static constexpr uint64_t kUnknownHandle = 0;
 
-  // `has_data` is false for a creation, a truncation or an allocation.
-  void RecordChange(pid_t thread_id, bool has_data);
+  // `on_acquittal` runs when suspects have been removed because they have survived or succeeded.
+  SignaledWriters(Runtime& runtime, CallerInspector& inspector, std::function<void()> on_acquittal)
+      : runtime_(runtime), inspector_(inspector), on_acquittal_(std::move(on_acquittal)) {}
+
+  // For any change, also one that names no handle, such as a creation.
+  void AddWriter(pid_t thread_id);
+  // `thread_id` is 0 for the kernel's own writes of pages.
+  void RecordChange(pid_t thread_id, uint64_t handle, bool has_unsynced_data);
   void RecordSync();
-  void RecordClose(pid_t thread_id);
+  // The descriptor may be a duplicate, so its process stays a writer until ForgetHandle.
+  void RecordClose(pid_t thread_id, uint64_t handle);
+  void ForgetHandle(uint64_t handle);
   // For a truncation to zero, after which earlier signals have cut nothing short.
   void ForgetSignals();
   void ForgetWriters() { writers_.clear(); }
 
-  // Whether a writer has closed the file after a signal, and WaitForSuspects has not decided yet.
+  // Whether a writer has closed the file after a signal, and may still count as killed.
   bool has_suspects() const { return !suspects_.empty(); }
-  // For the RELEASE of a writable handle. Returns whether a suspect counts as killed.
-  Task<bool> WaitForSuspects();
+  bool HasSuspects(uint64_t handle) const;
+  // For the RELEASE of `handle`. Returns whether one of its suspects counts as killed.
+  Task<bool> WaitForSuspects(uint64_t handle);
 
  private:
-  // Its fields are results of CallerInspector::FindLastTerminationSignal.
+  using WriterKey = std::pair<pid_t, uint64_t>;  // A process and a handle.
+  // Its fields are results of CallerInspector::CountSignals.
   struct Writer {
-    uint64_t signal_at_first_change = 0;
-    std::optional<uint64_t> signal_at_unsynced_write;  // At the last one.
+    uint64_t signal_count_at_first_change = 0;
+    std::optional<uint64_t> signal_count_at_last_change;  // Set only while the writer has unsynced data.
   };
   struct Suspect {
     std::shared_ptr<ProcessMonitor> monitor;
@@ -39,11 +51,21 @@ class SignaledWriters {
     bool has_abandoned_file = false;
   };
 
+  pid_t FindProcess(pid_t thread_id);
+  Writer& InsertWriter(WriterKey key, uint64_t signal_count);
+  // Empty while the suspect runs and its deadline has not passed.
+  std::optional<bool> CountsAsKilled(const Suspect& suspect) const;
+  void StartExpiration();
+  // A handle can outlive its suspects by hours, and a successor would take them for killed.
+  Task<> ExpireSuspects();
+
   Runtime& runtime_;
   CallerInspector& inspector_;
-  std::map<pid_t, Writer> writers_;  // By process, as is `suspects_`.
-  std::map<pid_t, Suspect> suspects_;
+  std::function<void()> on_acquittal_;
+  std::map<WriterKey, Writer> writers_;
+  std::map<WriterKey, Suspect> suspects_;
   std::pair<pid_t, pid_t> last_writer_ids_;  // Its thread and its process, which spares a read of /proc.
+  TaskGroup expirations_;
 };
 
 }  // namespace rowan

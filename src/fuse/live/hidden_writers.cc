@@ -17,9 +17,13 @@ constexpr size_t kMaxSignalHandlerCount = 1024;
 HiddenWriters::HiddenWriters(Runtime& runtime) : runtime_(runtime), signal_handlers_(kMaxSignalHandlerCount) {}
 
 void HiddenWriters::RecordWrite(InodeId inode, uint64_t lock_owner) {
-  writers_[inode].insert(lock_owner);
+  writers_[inode][lock_owner] = false;
   RecordSurvival(lock_owner);
   ForgetNonWriters(inode);
+  const auto is_helper = [inode](const auto& entry) {
+    return entry.first.first == inode && entry.second.may_be_helper;
+  };
+  if (std::erase_if(suspects_, is_helper) > 0) suspects_changed_.NotifyAll();
 }
 
 Task<bool> HiddenWriters::RecordClose(fuse_req_t request, InodeId inode, uint64_t lock_owner) {
@@ -27,6 +31,7 @@ Task<bool> HiddenWriters::RecordClose(fuse_req_t request, InodeId inode, uint64_
   const auto writers = writers_.find(inode);
   const bool is_writer = writers != writers_.end();
   if (is_writer && !writers->second.contains(lock_owner)) co_return false;
+  const bool may_be_helper = is_writer && std::exchange(writers->second[lock_owner], true);
   if (fuse_req_interrupted(request) == 0) co_await runtime_.Sleep(kImmediateInterruptDelay);
   const bool is_immediate = fuse_req_interrupted(request) != 0;
   if (!is_immediate) co_await runtime_.Sleep(kMaxInterruptDelay);
@@ -40,8 +45,10 @@ Task<bool> HiddenWriters::RecordClose(fuse_req_t request, InodeId inode, uint64_
     *deadline = now + kSignalHandlerTimeout;
     co_return false;
   }
-  if (is_writer && is_immediate) co_return true;
-  suspects_.try_emplace({inode, lock_owner}, Suspect{now + kSuspicionTimeout, is_writer});
+  const bool has_exited = is_writer && is_immediate;
+  if (has_exited && !may_be_helper) co_return true;
+  const Suspect suspect{now + kSuspicionTimeout, is_writer, may_be_helper};
+  suspects_.try_emplace({inode, lock_owner}, suspect).first->second.has_exited |= has_exited;
   co_return false;
 }
 
@@ -64,7 +71,9 @@ void HiddenWriters::ForgetFile(InodeId inode) {
 
 void HiddenWriters::RecordSurvival(uint64_t lock_owner) {
   const TimePoint now = runtime_.Now();
-  const auto is_refuted = [&](const auto& entry) { return entry.first.second == lock_owner; };
+  const auto is_refuted = [&](const auto& entry) {
+    return entry.first.second == lock_owner && !entry.second.has_exited;
+  };
   if (std::erase_if(suspects_, is_refuted) == 0) return;
   signal_handlers_.Insert(lock_owner, now + kSignalHandlerTimeout);
   suspects_changed_.NotifyAll();

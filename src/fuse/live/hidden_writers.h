@@ -3,11 +3,13 @@
 // The signal that has killed a process stays pending while it exits, unless it dumps core, so an INTERRUPT follows its
 // FLUSH at once. But so does one for a handled signal during `close`, and a dying process may be preempted before it
 // sends its own. So a late INTERRUPT is only a suspicion, which a later request of that lock owner refutes. An
-// immediate one cannot be refuted, because the next process often gets the lock owner of the dead one.
+// immediate one cannot be refuted in that way, because the next process often gets the lock owner of the dead one.
+//
+// For the same reason, a lock owner that has closed the file since its last write may be a helper that has never
+// written, as well as a writer that has closed a duplicate descriptor. Any later write to the file refutes that one.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "base/lru_cache.h"
 #include "fuse/device/fuse_connection.h"
@@ -30,15 +32,16 @@ class HiddenWriters {
   struct Suspect {
     TimePoint deadline;
     bool is_writer = false;
+    bool may_be_helper = false;
+    bool has_exited = false;  // Its INTERRUPT was immediate.
   };
 
   void RecordSurvival(uint64_t lock_owner);
   void ForgetNonWriters(InodeId inode);
 
   Runtime& runtime_;
-  // For each file with a WRITE, the lock owners that have sent one. A FLUSH may be that of a duplicate descriptor, so
-  // it removes none.
-  std::map<InodeId, std::set<uint64_t>> writers_;
+  // For each file with a WRITE, the lock owners that have sent one, and whether each has sent a FLUSH since.
+  std::map<InodeId, std::map<uint64_t, bool>> writers_;
   std::map<std::pair<InodeId, uint64_t>, Suspect> suspects_;  // By file and lock owner.
   // The lock owners that have survived an INTERRUPT, and the time until which further ones do not count.
   LruCache<uint64_t, TimePoint> signal_handlers_;

@@ -6,23 +6,25 @@
 
 namespace rowan {
 
-Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, ChangeKind kind, Task<Status> handler) {
+Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, ChangeKind kind,
+                                       Task<Status> handler) {
   const auto file = FindOpenFile(node);
-  co_return co_await watcher_.RunChange(InodeId(node), file->RunChange(thread_id, kind, std::move(handler)));
+  co_return co_await watcher_.RunChange(InodeId(node), file->RunChange(thread_id, handle, kind, std::move(handler)));
 }
 
 Task<Status> LiveFileSystem::RunWrite(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
                                       fuse_file_info file) {
   Task<Status> handler = Write(request, node, std::move(data), offset, file);
-  if (file.writepage) return RunChange(node, /*thread_id=*/0, ChangeKind::kWrite, std::move(handler));
+  if (file.writepage) return RunChange(node, /*thread_id=*/0, file.fh, ChangeKind::kWrite, std::move(handler));
   const pid_t thread_id = fuse_req_ctx(request)->pid;
-  return RunChange(node, thread_id, ChangeKind::kWrite,
+  const ChangeKind kind = (file.flags & O_DSYNC) != 0 ? ChangeKind::kSyncedWrite : ChangeKind::kWrite;
+  return RunChange(node, thread_id, file.fh, kind,
                    write_pauses_.RunWrite(InodeId(node), thread_id, std::move(handler)));
 }
 
 Task<Status> LiveFileSystem::RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
                                            fuse_file_info file) {
-  return RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kAllocation,
+  return RunChange(node, fuse_req_ctx(request)->pid, file.fh, ChangeKind::kAllocation,
                    Allocate(request, node, mode, offset, length, file));
 }
 
@@ -30,7 +32,7 @@ Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_
                                      fuse_file_info source_file, fuse_ino_t target, off_t target_offset,
                                      fuse_file_info target_file, size_t length, int flags) {
   return RunChange(
-      target, fuse_req_ctx(request)->pid, ChangeKind::kCopy,
+      target, fuse_req_ctx(request)->pid, target_file.fh, ChangeKind::kCopy,
       CopyFileRange(request, source, source_offset, source_file, target, target_offset, target_file, length, flags));
 }
 
@@ -44,7 +46,7 @@ Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t n
   if (status.code == ErrorCode::kWouldBlock) co_return ReplyError(request, ETXTBSY);  // A sharing violation in SMB.
   ROWAN_CO_RETURN_IF_ERROR(status);
   FindOpenFile(node)->RecordTruncation(file.fh, values.st_size);
-  co_return co_await RunChange(node, fuse_req_ctx(request)->pid, ChangeKind::kTruncation, std::move(handler));
+  co_return co_await RunChange(node, fuse_req_ctx(request)->pid, file.fh, ChangeKind::kTruncation, std::move(handler));
 }
 
 // To overwrite a file, smbd empties it, and only then refuses the writes that conflict with a lock.

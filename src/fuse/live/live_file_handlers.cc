@@ -14,6 +14,8 @@ constexpr int kMaxCreateAttemptCount = 64;
 constexpr Duration kShutdownTimeout = 5s;
 constexpr Duration kCloseRetryInterval = 1s;
 constexpr Duration kReplyPollInterval = 10ms;
+// Well below the kernel's limit on background requests, which RELEASE shares with the reads and writes of pages.
+constexpr size_t kMaxWaitingReleaseCount = 256;
 
 bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -277,6 +279,16 @@ Task<Status> LiveFileSystem::SaveChanges(fuse_req_t request, OpenFile& file, uin
 }
 
 Task<Status> LiveFileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  const auto open_file = FindOpenFile(node);
+  if (release_count_ >= kMaxWaitingReleaseCount && open_file && open_file->HasSignaledWriters(file.fh)) {
+    open_file->AddHandle(file.fh, /*is_writable=*/true);  // A successor removes a pending handle.
+    const uint64_t request_id = std::exchange(current_task_context, 0);
+    handle_removals_.Spawn(RemoveHandle(InodeId(node), file.fh));
+    current_task_context = request_id;
+    co_return ReplySuccess(request);
+  }
+  ++release_count_;
+  const absl::Cleanup on_end = [this] { --release_count_; };
   co_await RemoveHandle(InodeId(node), file.fh);
   co_return ReplySuccess(request);
 }

@@ -124,7 +124,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
 
   // Changes through a handle: live_change_handlers.cc.
-  Task<Status> RunChange(fuse_ino_t node, pid_t thread_id, ChangeKind kind, Task<Status> handler);
+  Task<Status> RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> handler);
   Task<Status> RunWrite(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
   Task<Status> RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
                              fuse_file_info file);
@@ -186,6 +186,7 @@ class LiveFileSystem final : public FileSystem {
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   std::set<InodeId> refused_closes_;
   HiddenWriters hidden_writers_{runtime()};
+  size_t release_count_ = 0;  // Of unanswered RELEASE requests.
   TaskGroup close_retries_;
   TaskGroup handle_removals_;
 };

@@ -55,7 +55,8 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
   }
   // Whether their data is synced is unknown.
   for (const pid_t process_id : state_.writers.process_ids) {
-    signaled_writers_.RecordChange(process_id, /*has_data=*/!state_.awaits_first_data);
+    signaled_writers_.RecordChange(process_id, SignaledWriters::kUnknownHandle,
+                                   /*has_unsynced_data=*/!state_.awaits_first_data);
   }
   if (!has_writable_handles()) BeginClose();
   PresumeLockRanges();
@@ -137,12 +138,15 @@ Task<> OpenFile::ReleaseLocks(uint64_t handle) {
 }
 
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
-  if (IsWritable(handle) && signaled_writers_.has_suspects()) {
+  if (HasSignaledWriters(handle)) {
     co_await ReleaseLocks(handle);  // They must not last until a suspect has exited.
-    const bool has_killed_writer = co_await signaled_writers_.WaitForSuspects();
+    const bool has_killed_writer = co_await signaled_writers_.WaitForSuspects(handle);
     // A change that the signal has made fail is the more exact cause.
     if (has_killed_writer && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
+    signaled_writers_.ForgetHandle(handle);
     RetainState();
+  } else {
+    signaled_writers_.ForgetHandle(handle);
   }
   const bool was_writable = std::exchange(state_.handles[handle], false);
   state_.failed_handles.erase(handle);
@@ -177,7 +181,7 @@ Task<> OpenFile::BeginChange(pid_t thread_id) {
   if (thread_id == 0 && state_.writers.HasKilledMapper(inspector_)) RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
-Task<Status> OpenFile::RunChange(pid_t thread_id, ChangeKind kind, Task<Status> change) {
+Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> change) {
   absl::Cleanup on_failure = [this] {
     MarkUnfinished(/*thread_id=*/0);
     RecordFailure(UnfinishedCause::kWriteFailed);
@@ -186,8 +190,8 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, ChangeKind kind, Task<Status> 
   if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation) state_.announced_size = 0;
   co_await BeginChange(thread_id);
   is_opening_ = false;
-  const bool has_data = kind == ChangeKind::kWrite || kind == ChangeKind::kCopy;
-  signaled_writers_.RecordChange(thread_id, has_data);
+  const bool has_data = kind != ChangeKind::kAllocation && kind != ChangeKind::kTruncation;
+  signaled_writers_.RecordChange(thread_id, handle, has_data && kind != ChangeKind::kSyncedWrite);
   const Status status = co_await change;
   if (status.ok() && has_data && (state_.awaits_first_data || provisional_failure_)) {
     state_.awaits_first_data = false;
@@ -207,7 +211,7 @@ void OpenFile::MarkUnfinished(pid_t thread_id) {
   if (thread_id != 0) {
     state_.writers.AddWriter(inspector_, thread_id);
     unclosed_writers_.AddWriter(thread_id);
-    signaled_writers_.RecordChange(thread_id, /*has_data=*/false);
+    signaled_writers_.AddWriter(thread_id);
   }
   RetainState();
 }
@@ -308,7 +312,7 @@ Task<> OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_
   if (!IsWritable(handle)) co_return;
   is_opening_ = false;
   unclosed_writers_.RecordClose(thread_id);
-  signaled_writers_.RecordClose(thread_id);
+  signaled_writers_.RecordClose(thread_id, handle);
   if (signaled_writers_.has_suspects()) RetainState();
   // An empty file with a lock is a lock file, which no holder was to write.
   if (!state_.awaits_first_data || !state_.lock_handles.empty()) co_return;

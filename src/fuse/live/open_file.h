@@ -15,7 +15,7 @@
 
 namespace rowan {
 
-enum class ChangeKind : uint8_t { kWrite, kCopy, kAllocation, kTruncation };
+enum class ChangeKind : uint8_t { kWrite, kSyncedWrite, kCopy, kAllocation, kTruncation };
 
 class OpenFile {
  public:
@@ -47,7 +47,7 @@ class OpenFile {
   Task<> BeginChange(pid_t thread_id);
   // Calls BeginChange and runs `change`. Its error or cancellation keeps the file unfinished beyond Finish, unless
   // programs answer that error with another call.
-  Task<Status> RunChange(pid_t thread_id, ChangeKind kind, Task<Status> change);
+  Task<Status> RunChange(pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> change);
   // For a file that `thread_id` has created unfinished. It includes ExpectDescriptor.
   void RecordCreation(pid_t thread_id);
   // Call it when an open has changed the file. That call can still fail, and then sends no FLUSH.
@@ -67,6 +67,8 @@ class OpenFile {
   void ForgetUnclosedWriter(pid_t thread_id) { unclosed_writers_.RecordClose(thread_id); }
   // Call it before an `ftruncate` through `handle`.
   void RecordTruncation(uint64_t handle, uint64_t size);
+  // Whether RemoveHandle may wait for the exit of a process.
+  bool HasSignaledWriters(uint64_t handle) const { return signaled_writers_.HasSuspects(handle); }
   void RecordSync() { signaled_writers_.RecordSync(); }
   // If has_pending_close, tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
@@ -197,7 +199,7 @@ class OpenFile {
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
   UnclosedWriters unclosed_writers_{inspector_};
-  SignaledWriters signaled_writers_{runtime_, inspector_};
+  SignaledWriters signaled_writers_{runtime_, inspector_, [this] { RetainState(); }};
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
   std::optional<UnfinishedCause> provisional_failure_;
   bool is_opening_ = false;  // See ExpectDescriptor.
