@@ -12,3 +12,4 @@ modified client, which may as well overwrite its files.
 **Cost.** One decode and one copy of the parity per direct write; not measured.
 
 **Test.** `tests/integration/test_wrong_parity.py`.
+What remains has no expected-failure test, because it needs a modified client.

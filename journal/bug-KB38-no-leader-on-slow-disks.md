@@ -19,3 +19,5 @@ still adds at most 4 s. With the same seeds, an election now takes 14 to 28 s, 3
 **Cost.** After several very slow writes in a row, a member whose disk has recovered can wait 32 s before it campaigns.
 
 **Test.** `GroupScenarioTest.ElectionCompletesOnVerySlowDisks`, which 9 of its 10 seeds failed before.
+
+**Open.** From 8 s on, an election can still exceed the minute. `ElectionCompletesWithinAMinuteOnVerySlowDisks` is the expected failure.

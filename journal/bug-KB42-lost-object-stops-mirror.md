@@ -18,3 +18,4 @@ target before feature version 4 still stop the mirror.
 
 **Test.** `tests/integration/test_mirror_lost_data.py`, and `FileWithLostDataIsUnreadableUntilItIsTruncatedToZero` in
 `tests/unit/volume/resync_test.cc`.
+`test_block_mirror_goes_on_despite_lost_data` is the expected failure.

@@ -12,3 +12,5 @@ the upgrade's remount remains.
 **Cost.** Until the remount, that open also fails for such files that are not running.
 
 **Test.** `tests/upgrade/check_mixed_releases.py`.
+It needs `make test-upgrade PREVIOUS_RELEASE=375f99c`, which CI does not run.
+`test_open_that_landlock_refuses_keeps_the_file_after_a_takeover` is the expected failure.

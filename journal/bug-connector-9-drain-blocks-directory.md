@@ -14,3 +14,4 @@
   writers for which the drain waits: LOOKUP and GETATTR have no lock owner. Delaying those would block these writers.
 - **Test:** `test_directory_stays_readable_while_a_call_in_it_waits` in `tests/integration/test_drain_waits.py`, and the
   test after it.
+  `test_directory_stays_readable_while_a_hidden_call_in_it_waits` is the expected failure.

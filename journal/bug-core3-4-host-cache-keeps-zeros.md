@@ -18,3 +18,4 @@ and start.
 site that it begins to use less than a second before the end of that site's comparison. Cached names of a release stay.
 
 **Tests.** `test_unverified_site_maps.py`, `test_next_mount_discards_what_was_cached_from_unverified_site_maps`.
+`test_running_mount_discards_what_was_cached_from_unverified_site_maps` is the expected failure of the limit.

@@ -15,3 +15,4 @@ is refused once per file, after 0.1 to 1 s of inspection, and its repetition suc
 
 Tests: `test_asynchronous_overwrite_succeeds_after_a_takeover` (expected to fail for a hidden caller) and
 `test_asynchronous_append_overwrites_nothing_after_a_takeover` in `check_mixed_releases.py`.
+Only `make test-upgrade` runs them.

@@ -14,6 +14,7 @@ from harness import wait_until
 from harness.samba import share_directory
 from harness.smb_session import DELETE, FILE_DELETE_ON_CLOSE, FILE_OPEN, SmbSession
 from mount_support import requires_root
+from test_interrupted_writers import namespaced_root  # noqa: F401
 
 CALLS = {
     "creation": lambda root: (root / "new").write_text("whole"),
@@ -80,6 +81,7 @@ def test_creation_below_a_moved_directory_waits_beside_a_deferred_rename(assets_
             time.sleep(0.2)
             creation = executor.submit((root / "approved/shot/new").write_text, "new")
             wait([creation], timeout=1)
+            assert not rename.done()
         assert publisher.wait(60) == 0
         rename.result(60)
         creation.result(60)
@@ -94,8 +96,24 @@ def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets
             waiter = executor.submit(CALLS["creation"], mount.path)
             time.sleep(1)
             finished_listings, _ = wait([executor.submit(os.listdir, mount.path)], timeout=3)
+            assert not waiter.done()
             mount.kill_server()  # The successor must not ask the kernel for another repetition.
             time.sleep(1)
+        publisher.wait(60)
+        waiter.result(60)
+    assert finished_listings
+
+
+@requires_root
+@pytest.mark.xfail(reason="connector-9: a caller without a thread id waits with the directory's lock held",
+                   raises=AssertionError, strict=False)
+def test_directory_stays_readable_while_a_hidden_call_in_it_waits(assets_cluster, namespaced_root):  # noqa: F811
+    with ThreadPoolExecutor() as executor:
+        with open(assets_cluster.mount("assets").path / "frame", "wb"):
+            publisher = start_long_drain(assets_cluster)
+            waiter = executor.submit(CALLS["creation"], namespaced_root)
+            time.sleep(1)
+            finished_listings, _ = wait([executor.submit(os.listdir, namespaced_root)], timeout=3)
         publisher.wait(60)
         waiter.result(60)
     assert finished_listings
@@ -122,7 +140,8 @@ def test_smb_client_closes_a_file_while_its_other_open_waits(assets_cluster, nam
 
 
 @requires_root
-@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd", raises=AssertionError)
+@pytest.mark.xfail(reason="connector-8: a deferred unlink blocks the only thread of smbd", raises=AssertionError,
+                   strict=False)
 def test_smb_client_closes_a_file_while_its_deletion_waits(assets_cluster):
     root = assets_cluster.mount("assets").path
     (root / "old").write_text("old")

@@ -51,7 +51,7 @@ def test_shared_smb_lock_lasts_as_long_as_either_handle_has_it(create_cluster, f
         set_lock(session, file_ids[0], SMB_UNLOCK)
         session.close_file(file_ids[0])
         with pytest.raises(TimeoutError):
-            wait_until(is_lock_granted, timeout=1)
+            wait_until(is_lock_granted, timeout=6)
         if ending == "unlock":
             set_lock(session, file_ids[1], SMB_UNLOCK)
         elif ending == "close":

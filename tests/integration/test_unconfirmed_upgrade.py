@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from harness import wait_until
 from mount_support import requires_root
 from test_format_fixture import FRAME, start_archived_cluster
@@ -67,6 +69,16 @@ def test_next_mount_discards_what_was_cached_from_unverified_site_maps(create_cl
         assert is_cache_kept_by_remount()
         assert not is_cache_kept_by_remount(lambda: confirm_upgrade(cluster))
         assert is_cache_kept_by_remount()
+
+
+@pytest.mark.xfail(reason="core3-4: a mount learns of the confirmation only within 10 s", raises=AssertionError,
+                   strict=False)
+def test_running_mount_discards_what_was_cached_from_unverified_site_maps(create_cluster, fuse):
+    with start_archived_cluster(create_cluster, "format-3") as cluster:
+        paths = cache_frame(cluster.mount_release("frames"))
+        confirm_upgrade(cluster)
+        cluster.run("release", "publish", "frames")
+        assert not any(path.exists() for path in paths)
 
 
 def test_cell_that_has_never_started_does_not_prevent_the_confirmation(create_cluster):

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,6 +23,19 @@ from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
 
 NODE_HOSTS = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 0, "store-1": 1, "store-2": 2, "gateway-0": 3}
 CLIENT_HOST = 4
+
+# Forbids every truncation, and exits with 0 only if that refuses the open.
+LANDLOCK_SCRIPT = """import ctypes, os, sys
+CREATE_RULESET, RESTRICT_SELF, SET_NO_NEW_PRIVILEGES, ACCESS_TRUNCATE = 444, 446, 38, 1 << 14
+libc = ctypes.CDLL(None)
+ruleset = libc.syscall(CREATE_RULESET, ctypes.byref(ctypes.c_uint64(ACCESS_TRUNCATE)), 8, 0)
+assert libc.prctl(SET_NO_NEW_PRIVILEGES, 1, 0, 0, 0) == 0 and libc.syscall(RESTRICT_SELF, ruleset, 0) == 0
+try:
+    os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC)
+except PermissionError:
+    sys.exit(0)
+sys.exit(1)
+"""
 
 
 @pytest.mark.parametrize("upgraded_names", [("meta-1", "meta-2"), ("meta-0",)], ids=["old-leader", "old-relays"])
@@ -51,12 +65,26 @@ def test_calls_are_relayed_between_releases(create_cluster, old_release, request
             assert path.read_text() == str(index)
 
 
-def test_refused_open_keeps_a_running_program_after_a_takeover(shots_cluster, old_release):
-    shots_cluster.command_prefix = old_release
-    client = shots_cluster.mount("shots")
-    client.command_prefix = shots_cluster.command_prefix = ()
+@pytest.fixture
+def atomic_truncation_root(old_feature_version, request):
+    """The root of a mount that 0.2 has created and this build serves. Only its kernel sends O_TRUNC with an open."""
+    if old_feature_version != 2:
+        pytest.skip("needs PREVIOUS_RELEASE=375f99c")
+    client = request.getfixturevalue("old_client")
     client.start()
-    program = shutil.copy("/bin/cat", client.path)
+    return client.path
+
+
+@pytest.mark.xfail(reason="KB9: Landlock refuses the truncation after the mount has applied it", raises=AssertionError)
+def test_open_that_landlock_refuses_keeps_the_file_after_a_takeover(atomic_truncation_root):
+    path = atomic_truncation_root / "scene"
+    path.write_text("saved")
+    subprocess.run([sys.executable, "-c", LANDLOCK_SCRIPT, path], check=True)
+    assert path.read_text() == "saved"
+
+
+def test_refused_open_keeps_a_running_program_after_a_takeover(atomic_truncation_root):
+    program = shutil.copy("/bin/cat", atomic_truncation_root)
     with subprocess.Popen([program], stdin=subprocess.PIPE), expect_errno(errno.ETXTBSY):
         os.open(program, os.O_RDONLY | os.O_TRUNC)
     assert os.path.getsize(program) == os.path.getsize("/bin/cat")
