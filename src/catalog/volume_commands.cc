@@ -9,14 +9,23 @@ namespace {
 
 constexpr size_t kMaxVolumes = 65536;
 
-// The started shard with the fewest volumes.
+bool HasLiveMajority(const Topology& topology, const GroupInfo& group) {
+  const size_t live_count = std::ranges::count_if(
+      group.members, [&](const GroupMember& member) { return topology.nodes.at(member.node).is_live; });
+  return 2 * live_count > group.members.size();
+}
+
+// The started shard with the fewest volumes. One without a quorum comes last: it would keep the name until it returns.
 GroupId SelectShard(const CatalogState& state) {
   std::map<GroupId, size_t> volume_counts;
   for (const auto& [name, id] : state.volume_names) ++volume_counts[state.volumes.at(id).info.group];
   const auto& groups = state.topology.groups;
-  return std::ranges::min_element(
-             groups.upper_bound(kCatalogGroup), groups.end(), {},
-             [&](const auto& entry) { return std::pair(!entry.second.has_started, volume_counts[entry.first]); })
+  return std::ranges::min_element(groups.upper_bound(kCatalogGroup), groups.end(), {},
+                                  [&](const auto& entry) {
+                                    const bool is_down = state.topology.HasFeatureVersion(kFeatureVersion4) &&
+                                                         !HasLiveMajority(state.topology, entry.second);
+                                    return std::tuple(!entry.second.has_started, is_down, volume_counts[entry.first]);
+                                  })
       ->first;
 }
 
@@ -156,8 +165,9 @@ Status ApplyCommand(ApplyContext& context, const RestoreVolumeCommand& command) 
   record.info.name = name;
   record.phase = VolumePhase::kActive;
   record.deletion_time = {};
-  if (context.state.topology.HasFeatureVersion(kFeatureVersion4))
+  if (context.state.topology.HasFeatureVersion(kFeatureVersion4)) {
     record.info.last_deletion_index = record.deletion_index;
+  }
   context.state.volume_names[name] = record.info.id;
   context.outcome.volume = record.info.id;
   context.topology_change = {.removed_deleted_volumes = {record.info.id}};

@@ -109,6 +109,20 @@ def lose_cell_and_delete_volume(cluster):
     cluster.run("volume", "delete", "shots", "--force", "--purge")
 
 
+def test_new_volume_is_not_placed_in_a_lost_cell(cluster):
+    for volume in ("shots", "assets"):
+        cluster.run("volume", "move", volume, "shard-2")
+    names = ("meta-3", "meta-4", "meta-5")
+    cluster.kill_nodes(*names)
+
+    def are_deaths_logged():
+        log = "\n".join(line for lines in cluster.read_logs().values() for line in lines)
+        return all(f"node {name} is not live" in log for name in names)
+
+    wait_until(are_deaths_logged, "the catalog has noticed the loss")
+    assert cluster.run_json("volume", "create", "textures")["shard"] == "shard-2"
+
+
 def test_name_of_a_volume_in_a_lost_cell_can_be_reused(cluster):
     lose_cell_and_delete_volume(cluster)
     cluster.run("volume", "create", "shots")
