@@ -24,12 +24,21 @@ constexpr Duration kMaxRefreshRetryDelay = 4ms;
 constexpr Duration kMaxOpenRetryDelay = 128ms;
 // Less than the time from the end of a lease on this host to its end on the leader.
 constexpr Duration kGuardInterval = 100ms;
+// After a change of the data. A fault in a guarded file gets SIGBUS if an outage exceeds the I/O timeout.
+constexpr Duration kGuardDuration = 5s;
 constexpr Duration kOpenRetryPause = 5s;
 // For the result of an own commit that a poll's answer has overtaken.
 constexpr Duration kOwnResultTimeout = 250ms;
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
+}
+
+// The version also advances with attributes and links. Unlike a write, `touch` sets the access time too.
+bool HasNewerData(const Attributes& attributes, const Attributes& previous) {
+  return previous.content_version && attributes.content_version > previous.content_version &&
+         (attributes.size != previous.size || (attributes.modification_time != previous.modification_time &&
+                                               attributes.access_time == previous.access_time));
 }
 
 // Whether `attributes` lack no change that preceded the grant of `cover`.
@@ -54,8 +63,12 @@ InodeWatcher::Usage InodeWatcher::OpenInode::GetUsage() const {
 
 bool InodeWatcher::OpenInode::HasOvertaken(const MutationReply& reply) const {
   // Partial attributes have no version.
-  return max_version > reply.attributes.content_version ||
+  return newest_attributes.content_version > reply.attributes.content_version ||
          (update_number > reply.start_update_count && !HasSamePermissions(update_attributes, reply.attributes));
+}
+
+void InodeWatcher::OpenInode::RecordAttributes(const Attributes& attributes) {
+  if (attributes.content_version > newest_attributes.content_version) newest_attributes = attributes;
 }
 
 InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel,
@@ -142,7 +155,7 @@ void InodeWatcher::AddHandle(InodeId id, uint64_t handle, Usage usage, const Att
   }
   const bool was_readable = inode->GetUsage().is_readable;
   inode->handles[handle] = usage;
-  inode->max_version = std::max(inode->max_version, attributes.content_version);
+  inode->RecordAttributes(attributes);
   usage = inode->GetUsage();
   const std::optional<Attributes> cover = is_running_ ? FindCover(id, usage) : std::nullopt;
   if (cover && inode->is_covered && was_readable == usage.is_readable) return;
@@ -170,7 +183,7 @@ void InodeWatcher::RemoveHandle(InodeId id, uint64_t handle) {
 
 bool InodeWatcher::IsGuarded(const OpenInode& inode) const {
   const Usage usage = inode.GetUsage();
-  return inode.has_changed && usage.is_readable && !usage.is_writable && CanWatch();
+  return runtime_.Now() < inode.guard_end_time && usage.is_readable && !usage.is_writable && CanWatch();
 }
 
 Task<Status> InodeWatcher::PreparePageRead(InodeId id) {
@@ -180,7 +193,8 @@ Task<Status> InodeWatcher::PreparePageRead(InodeId id) {
 }
 
 Task<> InodeWatcher::GuardPages(SharedInode inode) {
-  while (!inode->handles.empty()) {
+  const absl::Cleanup finish = [&] { inode->has_guard_task = false; };
+  while (!inode->handles.empty() && runtime_.Now() < inode->guard_end_time) {
     if (IsGuarded(*inode) && !FindCover(inode->inode, {.is_readable = true})) co_await drop_pages_(inode->inode);
     co_await runtime_.Sleep(kGuardInterval);
   }
@@ -381,13 +395,14 @@ Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
   }
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage);
-  const bool has_changed = inode.max_version && attributes->content_version > inode.max_version;
+  const bool has_changed = HasNewerData(*attributes, inode.newest_attributes);
   inode.update_attributes = *attributes;
   inode.update_number = ++update_count_;
-  inode.max_version = std::max(inode.max_version, attributes->content_version);
+  inode.RecordAttributes(*attributes);
   co_await update_kernel_(*attributes, usage.is_readable);
-  if (has_changed && usage.is_readable && !usage.is_writable && !std::exchange(inode.has_changed, true)) {
-    refreshes_.Spawn(GuardPages(shared_inode));
+  if (has_changed && usage.is_readable && !usage.is_writable) {
+    inode.guard_end_time = runtime_.Now() + kGuardDuration;
+    if (!std::exchange(inode.has_guard_task, true)) refreshes_.Spawn(GuardPages(shared_inode));
   }
   // A mutation of this host may have returned the lease meanwhile.
   co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);

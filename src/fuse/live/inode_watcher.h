@@ -6,8 +6,9 @@
 // updates the kernel. So another host's change returns only once the kernel has it. An inode that cannot be covered,
 // as without leases or before feature version 4, is polled.
 //
-// A file that this host only reads, and that has changed while it was open, is *guarded*: it keeps no pages without a
-// watch. Other files keep theirs, so that running programs outlast an outage, and no dirty or pinned page is dropped.
+// A file that this host only reads, and whose data has changed in the last seconds, is *guarded*: it keeps no pages
+// without a watch. Other files keep theirs, so that running programs outlast an outage, and no dirty or pinned page is
+// dropped.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -86,12 +87,14 @@ class InodeWatcher final : public ExternalCache {
   struct OpenInode {
     Usage GetUsage() const;
     bool HasOvertaken(const MutationReply& reply) const;
+    void RecordAttributes(const Attributes& attributes);
 
     InodeId inode;
     std::map<uint64_t, Usage> handles;
     bool is_covered = false;
     bool is_refreshing = false;
-    bool has_changed = false;  // While it had no writable handle.
+    bool has_guard_task = false;
+    TimePoint guard_end_time = TimePoint::min();
     // A refresh satisfies the requests that preceded its start.
     uint64_t request_count = 0;
     uint64_t satisfied_request_count = 0;
@@ -100,7 +103,7 @@ class InodeWatcher final : public ExternalCache {
     // Of the last refresh that has begun to update the kernel.
     Attributes update_attributes;
     uint64_t update_number = 0;
-    Version max_version;               // Of all updates and opens.
+    Attributes newest_attributes;      // Of all updates and opens.
     std::list<MutationReply> replies;  // That the kernel may have yet to apply.
   };
   using SharedInode = std::shared_ptr<OpenInode>;

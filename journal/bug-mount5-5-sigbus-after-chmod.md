@@ -1,0 +1,15 @@
+# After another host's `chmod`, a running program died of SIGBUS in an outage
+
+**Found by** an independent model-run test of live mounts, also with `touch` and `link`. A regression of the fix of history4-2.
+
+**Cause.** Any new version counted as a change of the data, and guarded the file until it was closed. A guarded file loses its
+pages with its watch.
+
+**Fix.** Only a new size, or a new modification time with the same access time, guards a file, and only for 5 s. Attributes cannot
+tell `touch -m` from a write.
+
+**Cost.** A file whose data has not changed for 5 s keeps its pages without a watch, as in 0.3 (KB12).
+
+**Left.** If an outage begins within those 5 s, a fault waits, and gets SIGBUS at the I/O timeout. The alternative is a stale load.
+
+**Test.** `test_running_programs_outlast_an_outage_after_another_hosts_changes`.
