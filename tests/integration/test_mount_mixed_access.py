@@ -1,10 +1,13 @@
 """A mapping stays consistent with the copies, writes and reads of its own host."""
 
+import contextlib
 import ctypes
 import itertools
 import mmap
 import os
+import shutil
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -46,6 +49,55 @@ def test_copy_keeps_mapped_stores_to_other_bytes_of_its_page(mounts):
                 time.sleep(offset % 5 / 1000)
                 mapping.flush()
     assert (mounts[1] / "target").read_bytes() == (b"\1" * 300).ljust(2048, b"\0") + b"s" * 32 + bytes(PAGE - 2080)
+
+
+def test_copy_into_a_mapped_page_has_another_hosts_write(shots_cluster):
+    local_root, remote_root = shots_cluster.mount("shots", "--no-leases").path, shots_cluster.mount("shots").path
+    for name in ("source", "target"):
+        (remote_root / name).write_bytes(bytes(PAGE))
+    with open(local_root / "source", "rb") as source, open(remote_root / "source", "r+b") as writer, \
+            open(local_root / "target", "r+b") as target, mmap.mmap(target.fileno(), 0) as mapping:
+        for value in range(1, 11):
+            expected = COUNTER.pack(value)
+            assert mapping[0] == 0
+            os.pwrite(writer.fileno(), expected, 0)
+            assert os.copy_file_range(source.fileno(), target.fileno(), len(expected), 0, 100) == len(expected)
+            assert (remote_root / "target").read_bytes()[100:100 + len(expected)] == expected
+
+
+def test_copy_into_a_mapped_page_ends_after_another_host_has_shortened_its_source(shots_cluster):
+    local_path, remote_path = (shots_cluster.mount("shots", "--no-leases").path / "file" for _ in range(2))
+    remote_path.write_bytes(bytes(3 * PAGE))
+    with open(local_path, "r+b") as local, mmap.mmap(local.fileno(), PAGE) as mapping, \
+            open(remote_path, "r+b") as remote:
+        for length in range(60, 0, -1):
+            expected = bytes([length]) * length
+            mapping[0] = length
+            os.pwrite(remote.fileno(), expected, 2 * PAGE)
+            remote.truncate(2 * PAGE + length)
+            assert os.copy_file_range(local.fileno(), local.fileno(), 64, 2 * PAGE, 100) == length
+            assert os.pread(remote.fileno(), length, 100) == expected
+
+
+@pytest.mark.parametrize("write_offset", [0, 2 * PAGE, pytest.param(PAGE + 2000, marks=pytest.mark.xfail(
+    reason="mount5-7: no request shows that a page was pinned after its drop", raises=AssertionError))])
+def test_read_into_a_mapping_succeeds_after_another_threads_write(mounts, write_offset):
+    expected = os.urandom(100)
+    (mounts[0] / "source").write_bytes(expected)
+    (mounts[0] / "target").write_bytes(bytes(3 * PAGE))
+    with open(mounts[0] / "source", "rb") as source, open(mounts[0] / "target", "r+b") as target, \
+            mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(1) as writer:
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping, PAGE)))
+
+        def read_into_mapping():  # os.preadv would repeat the call after EINTR.
+            return LIBC.pread(source.fileno(), address, ctypes.c_size_t(len(expected)), ctypes.c_long(0))
+
+        wait_until(lambda: read_into_mapping() == len(expected), "a read follows the drops of open and mmap")
+        for _ in range(5):
+            writer.submit(os.pwrite, target.fileno(), b"w" * 8, write_offset).result()
+            assert read_into_mapping() == len(expected)
+        mapping.flush()
+    assert (mounts[1] / "target").read_bytes()[PAGE:PAGE + len(expected)] == expected
 
 
 def test_read_into_a_mapping_is_saved_beside_a_write_to_its_page(shots_cluster, mounts):
@@ -101,6 +153,35 @@ def test_mapping_of_a_changing_file_is_not_stale_while_its_gateway_is_paused(sho
         with pause_nodes(shots_cluster, ["gateway-0"]):
             # A writer stops waiting for a host that is starved.
             assert sum(is_round_stale() for _ in range(60)) <= 4
+
+
+def test_running_programs_outlast_an_outage_after_another_hosts_changes(shots_cluster):
+    local_root, remote_root = shots_cluster.mount("shots", "--io-timeout", 2).path, shots_cluster.mount("shots").path
+    changes = {"chmod": lambda path: path.chmod(0o700), "touch": os.utime,
+               "link": lambda path: os.link(path, path.with_suffix(".link"))}
+    with contextlib.ExitStack() as stack:
+        processes = {}
+        for name in ["append", *changes]:
+            shutil.copy("/bin/cat", remote_root / name)
+            processes[name] = stack.enter_context(subprocess.Popen(
+                ["cat"], executable=local_root / name, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+
+        def list_responding_programs():
+            for process in processes.values():
+                process.stdin.write(b"x")
+            return [name for name, process in processes.items() if process.stdout.read(1) == b"x"]
+
+        assert list_responding_programs() == list(processes)
+        append_bytes(remote_root / "append", b"x")
+        time.sleep(6)  # A change of the data guards the file for 5 s.
+        for name, change in changes.items():
+            change(remote_root / name)
+            (local_root / name).stat()  # It drops the older pages, even if the refresh is late.
+        (local_root / "append").stat()
+        assert list_responding_programs() == list(processes)
+        with pause_nodes(shots_cluster, shots_cluster.list_nodes("gateway")):
+            time.sleep(2)  # The watches end.
+            assert list_responding_programs() == list(processes)
 
 
 def is_store_to_unseen_append_saved(roots, name, run_store):

@@ -32,6 +32,12 @@ bool HasOverlap(ByteRange left, ByteRange right) {
 
 PinnedPages::PinnedPages(Kernel& kernel) : kernel_(kernel), thread_drop_counts_(kMaxThreadCount) {}
 
+void PinnedPages::RemoveFile(uint64_t node) {
+  files_.erase(node);
+  std::erase_if(dropping_replies_, [&](const DroppingReply& entry) { return entry.pages.node == node; });
+  attribute_replies_.erase(node);
+}
+
 Task<> PinnedPages::RunDrop(uint64_t node, ByteRange range, Task<> drop) {
   if (!files_.contains(node)) co_return co_await drop;
   const auto pages = running_drops_.insert(running_drops_.end(), {node, ExpandToPages(range)});
@@ -51,6 +57,10 @@ void PinnedPages::AddDrop(uint64_t node, ByteRange range, std::deque<Drop> File:
   const auto file = files_.find(node);
   if (file == files_.end()) return;
   std::deque<Drop>& drops = file->second.*history;
+  // Repeated writes to one page must not cause merges.
+  std::erase_if(drops, [&](const Drop& drop) {
+    return drop.range.offset >= range.offset && GetEndOffset(drop.range) <= GetEndOffset(range);
+  });
   drops.push_back({range, ++drop_count_, kernel_.runtime().Now()});
   if (drops.size() <= kMaxDropCount) return;
   const uint64_t offset = std::min(drops[0].range.offset, drops[1].range.offset);
@@ -75,11 +85,32 @@ void PinnedPages::UpdateAttributeReplies() {
   }
 }
 
-void PinnedPages::RecordDroppingReply(uint64_t node, pid_t thread_id) {
+void PinnedPages::RecordDrop(uint64_t node, ByteRange range) { AddDrop(node, ExpandToPages(range), &File::drops); }
+
+void PinnedPages::RecordDroppingReply(uint64_t node, ByteRange range, pid_t thread_id) {
   if (!files_.contains(node)) return;
-  RecordDrop(node);
+  FinishDroppingReplies(thread_id);
+  if (dropping_replies_.size() >= kMaxDropCount) UpdateDroppingReplies();
+  RecordDrop(node, range);
   RecordReply(thread_id);
-  dropping_replies_.try_emplace(node, kernel_).first->second.AddCurrentReply({.is_extension = true});
+  dropping_replies_.push_back({{node, range}, PendingReplies(kernel_)});
+  dropping_replies_.back().reply.AddCurrentReply({.is_extension = true});
+}
+
+void PinnedPages::FinishDroppingReplies(pid_t thread_id) {
+  for (auto& [pages, reply] : dropping_replies_) {
+    reply.RecordRequest(thread_id);
+    if (reply.empty()) RecordDrop(pages.node, pages.range);
+  }
+  std::erase_if(dropping_replies_, [](const DroppingReply& entry) { return entry.reply.empty(); });
+}
+
+void PinnedPages::UpdateDroppingReplies() {
+  for (auto& [pages, reply] : dropping_replies_) {
+    RecordDrop(pages.node, pages.range);
+    reply.RemoveAppliedReplies();
+  }
+  std::erase_if(dropping_replies_, [](const DroppingReply& entry) { return entry.reply.empty(); });
 }
 
 void PinnedPages::RecordReply(pid_t thread_id) {
@@ -89,27 +120,15 @@ void PinnedPages::RecordReply(pid_t thread_id) {
 PinnedPages::Read PinnedPages::BeginRead(pid_t thread_id, ByteRange range) {
   uint64_t* const drop_count = thread_drop_counts_.Find(thread_id);
   // The thread's own drops have preceded this read, but may follow the start of others.
-  for (auto replies = dropping_replies_.begin(); replies != dropping_replies_.end();) {
-    replies->second.RecordRequest(thread_id);
-    if (!replies->second.empty()) {
-      ++replies;
-      continue;
-    }
-    const bool is_current = drop_count != nullptr && *drop_count == drop_count_;
-    RecordDrop(replies->first);
-    if (is_current) *drop_count = drop_count_;
-    replies = dropping_replies_.erase(replies);
-  }
+  const bool is_current = drop_count != nullptr && *drop_count == drop_count_;
+  FinishDroppingReplies(thread_id);
+  if (is_current) *drop_count = drop_count_;
   return {thread_id, range, drop_count != nullptr ? *drop_count : 0, kernel_.runtime().Now()};
 }
 
 Task<Status> PinnedPages::CheckRead(Read read) {
   if (files_.empty() || read.thread_id == 0) co_return Status{};
-  for (auto replies = dropping_replies_.begin(); replies != dropping_replies_.end();) {
-    RecordDrop(replies->first);
-    replies->second.RemoveAppliedReplies();
-    replies = replies->second.empty() ? dropping_replies_.erase(replies) : std::next(replies);
-  }
+  UpdateDroppingReplies();
   UpdateAttributeReplies();
   BufferMappings mappings;
   if (!running_drops_.empty() || drop_count_ > read.drop_count) {

@@ -29,17 +29,13 @@ class PinnedPages {
 
   // Only files that may have a shared writable mapping matter.
   void AddFile(uint64_t node) { files_.try_emplace(node); }
-  void RemoveFile(uint64_t node) {
-    files_.erase(node);
-    dropping_replies_.erase(node);
-    attribute_replies_.erase(node);
-  }
+  void RemoveFile(uint64_t node);
   // `drop` continues if the caller is cancelled, as its notification does. An empty `range` has no end.
   Task<> RunDrop(uint64_t node, ByteRange range, Task<> drop);
   // For pages that the kernel drops itself.
-  void RecordDrop(uint64_t node) { AddDrop(node, {0, UINT64_MAX}, &File::drops); }
-  // Call it before the reply to a write or copy, whose thread drops the pages of its range when it next runs.
-  void RecordDroppingReply(uint64_t node, pid_t thread_id);
+  void RecordDrop(uint64_t node, ByteRange range = {});
+  // Call it before the reply to a write or copy, whose thread drops the pages of `range` when it next runs.
+  void RecordDroppingReply(uint64_t node, ByteRange range, pid_t thread_id);
   // Call it before the reply to a request for which the thread has pinned nothing.
   void RecordReply(pid_t thread_id);
 
@@ -60,6 +56,10 @@ class PinnedPages {
     uint64_t number = 0;
     TimePoint end_time;
   };
+  struct DroppingReply {
+    NodeRange pages;
+    PendingReplies reply;
+  };
   struct File {
     std::deque<Drop> drops;        // In ascending order.
     std::deque<Drop> write_backs;  // The same, with `has_automatic_drops_`.
@@ -69,12 +69,16 @@ class PinnedPages {
 
   Task<> TrackDrop(std::list<NodeRange>::iterator pages, Task<> drop, Future<bool> finished);
   void AddDrop(uint64_t node, ByteRange range, std::deque<Drop> File::* history);
+  // Records the drops of the thread's earlier replies, which its current request shows to have ended.
+  void FinishDroppingReplies(pid_t thread_id);
+  // Records the drops that may have happened since the last call.
+  void UpdateDroppingReplies();
   void UpdateAttributeReplies();
   bool MayHaveLostPages(const Read& read, const NodeRange& buffer, bool is_buffer_known) const;
 
   Kernel& kernel_;
   std::map<uint64_t, File> files_;
-  std::map<uint64_t, PendingReplies> dropping_replies_;   // By node.
+  std::list<DroppingReply> dropping_replies_;
   std::map<uint64_t, PendingReplies> attribute_replies_;  // By node.
   bool has_automatic_drops_ = false;
   uint64_t drop_count_ = 0;

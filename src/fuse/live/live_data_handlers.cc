@@ -17,6 +17,13 @@ constexpr uint64_t kMaxCopyBytes = kGiB;
 // RWF_NOAPPEND, which is newer than Debian 12's headers.
 constexpr int kNoAppendFlag = 0x20;
 
+// The range of the call that has sent `write`. Empty, for the whole file, if that call may have other parts.
+Task<ByteRange> FindCallRange(CallerInspector& inspector, CallPart write) {
+  const SystemCall call = co_await inspector.FindSystemCall(write.thread_id, WaitingRequest::kTransfer);
+  const bool is_whole_call = call.kind == CallKind::kWrite && !call.is_vectored && call.count == write.range.length;
+  co_return is_whole_call ? write.range : ByteRange();
+}
+
 // Any process that maps the file can use the page that `thread_id` faults in, without a request of its own.
 Task<bool> MayBeMappedForWriting(CallerInspector& inspector, pid_t thread_id, const OpenFile& file, uint64_t node) {
   if (co_await inspector.MayHaveSharedWritableMapping(thread_id, node)) co_return true;
@@ -163,11 +170,16 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
   } else {
     write.is_append = (file.flags & O_APPEND) != 0;
-    // The kernel has dropped the pages of the range before it has sent this request.
+    // The kernel has dropped the pages of the call's range before it has sent this request.
     const bool has_dropped_pages = page_cache_.MayHaveMappedPages(part.inode, write.offset);
-    if (has_dropped_pages) connection().pinned_pages().RecordDrop(nodes_.GetNode(part.inode));
+    if (has_dropped_pages) connection().pinned_pages().RecordDrop(nodes_.GetNode(part.inode), part.range);
     if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
       hidden_writers_.RecordWrite(part.inode, file.lock_owner);
+    }
+    ByteRange call_range;
+    if (has_dropped_pages) {
+      call_range = co_await FindCallRange(inspector(), part);
+      connection().pinned_pages().RecordDrop(nodes_.GetNode(part.inode), call_range);
     }
     co_await kernel_permissions_.WaitForUpdate(part.inode);
     Caller caller = GetCaller(request);
@@ -181,7 +193,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
     watcher_.WatchWriteReply(connection(), part.inode, part.range.offset + part.range.length, update_count);
     if (has_dropped_pages || page_cache_.MayHaveMappedPages(part.inode, write.offset)) {
-      connection().pinned_pages().RecordDroppingReply(nodes_.GetNode(part.inode), part.thread_id);
+      connection().pinned_pages().RecordDroppingReply(nodes_.GetNode(part.inode), call_range, part.thread_id);
     }
   }
   fuse_reply_write(request, part.range.length);
@@ -296,7 +308,12 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
     return copied_bytes > 0 &&
            (is_in_mapped_page(copy.target_offset) || is_in_mapped_page(copy.target_offset + copied_bytes));
   };
-  if (may_discard_stores(copy.source_range.length)) co_return ReplyError(request, EOPNOTSUPP);
+  // Those writes take the kernel's pages and size of the source, which may lack another host's write.
+  const auto fall_back_to_writes = [&]() -> Task<Status> {
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshOutdatedFile(copy.source_inode));
+    co_return ReplyError(request, EOPNOTSUPP);
+  };
+  if (may_discard_stores(copy.source_range.length)) co_return co_await fall_back_to_writes();
   const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
@@ -311,9 +328,10 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   // The kernel ends a copy at the size that it last saw, without a request.
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
   // A page has been read meanwhile, or the source has ended early. The writes then repeat the same bytes.
-  if (may_discard_stores(result.range.length)) co_return ReplyError(request, EOPNOTSUPP);
-  if (page_cache_.MayHaveMappedPages(copy.target_inode, copy.target_offset)) {
-    connection().pinned_pages().RecordDroppingReply(nodes_.GetNode(copy.target_inode), fuse_req_ctx(request)->pid);
+  if (may_discard_stores(result.range.length)) co_return co_await fall_back_to_writes();
+  if (result.range.length > 0 && page_cache_.MayHaveMappedPages(copy.target_inode, copy.target_offset)) {
+    connection().pinned_pages().RecordDroppingReply(
+        nodes_.GetNode(copy.target_inode), {copy.target_offset, result.range.length}, fuse_req_ctx(request)->pid);
   }
   watcher_.WatchWriteReply(connection(), copy.target_inode, target_offset + result.range.length, update_count);
   fuse_reply_write(request, result.range.length);

@@ -414,6 +414,16 @@ Task<> PageCache::RefreshFile(Attributes attributes) {
   std::ignore = co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false);
 }
 
+Task<Status> PageCache::RefreshOutdatedFile(InodeId inode) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(inode));
+  const auto file = FindFile(inode);
+  // A refresh clears `refused_ranges`, so one before each repetition of a refused short read would refuse them all.
+  if (file && (HasOutdatedPages(*file, attributes) || attributes.size != file->size.bytes)) {
+    co_await RefreshFile(attributes);
+  }
+  co_return Status{};
+}
+
 Task<bool> PageCache::WaitForSizeChange(Attributes attributes) {
   const auto may_have_larger_size = [&] {
     const auto file = FindFile(attributes.inode);

@@ -47,6 +47,8 @@ class PageCache {
   Task<> PrepareRefreshReply(Attributes& attributes);
   // Gives the kernel the size of `attributes`, and drops the pages that are older.
   Task<> RefreshFile(Attributes attributes);
+  // The same with the current attributes, if the kernel's copy differs from them.
+  Task<Status> RefreshOutdatedFile(InodeId inode);
   // Raises the kernel's size if the file has grown.
   Task<Status> RefreshSize(InodeId inode);
   // As PrepareReply, for a LOOKUP whose size may be stale. The kernel asks again for a `stat` or an open.

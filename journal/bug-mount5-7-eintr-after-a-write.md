@@ -1,0 +1,16 @@
+# A `read` into a mapping got EINTR after another thread's finished `pwrite`
+
+**Found by** an independent model-run test of live mounts: 15 of 15 reads. A regression of the fix of client4-2.
+
+**Cause.** A write or copy counted as a drop of all pages of its file.
+
+**Fix.** It counts only for its own pages. The kernel drops those of the whole call, so a write that may have other parts (a
+vectored, split or hidden call, or a splice) still counts for the file.
+
+**Cost.** One read of `/proc` per write to a file with an `O_RDWR` handle and cached pages.
+
+**Open.** After such a write, or one to a page of the buffer, the next read still fails once. The kernel pins a buffer before it
+queues the request, and can be preempted in between, so no request shows that the drop came first. Accepting the read would bring
+back client4-2, which lost its bytes silently.
+
+**Test.** `test_read_into_a_mapping_succeeds_after_another_threads_write`, which is expected to fail for the buffer's own page.
