@@ -22,7 +22,7 @@ SUITES = ("unit", "models", "python")
 TIMEOUT_SECONDS = 1800
 MAX_SHARDS_PER_PROGRAM = 16
 # Each pytest worker runs a cluster of 13 processes.
-JOBS_PER_PYTEST_WORKER = 4
+JOBS_PER_PYTEST_WORKER = 3
 OUTPUT_TAIL_LINE_COUNT = 150
 
 
