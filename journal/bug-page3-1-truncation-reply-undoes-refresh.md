@@ -22,4 +22,4 @@ the growth's search of `/proc`.
 
 Tests: those with `overtakes_a_truncation` or `only_the_mapping` in `test_mount_overtaken_replies.py`.
 Also `test_store_to_an_append_that_a_polling_mount_has_not_seen_is_saved`.
-That one is the expected failure.
+`test_polling_mount_saves_every_store_to_an_append` and the test after it are the expected failures.

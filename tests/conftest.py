@@ -1,12 +1,20 @@
 """Fixtures of the integration and fault tests. tools/harness has the operations on a cluster."""
 
 import os
+import signal
 
 import pytest
 
 from harness import Cluster
 
 LOG_TAIL_LINE_COUNT = 25
+
+
+def pytest_configure():
+    """Children inherit an ignored signal, as under `nohup`, but not a handler. Tests send them these signals."""
+    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        if signal.getsignal(number) == signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
 
 
 @pytest.fixture

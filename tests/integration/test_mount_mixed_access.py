@@ -198,6 +198,17 @@ def test_store_to_an_append_that_a_polling_mount_has_not_seen_is_saved(shots_clu
     assert sum(is_store_to_unseen_append_saved(roots, str(index), store_and_flush) for index in range(12)) >= 8
 
 
+@pytest.mark.xfail(reason="page3-1: a poll can fall into the page read", raises=AssertionError, strict=False)
+def test_polling_mount_saves_every_store_to_an_append(shots_cluster):
+    local_path, remote_path = (shots_cluster.mount("shots", "--no-leases").path / "file" for _ in range(2))
+    remote_path.write_bytes(b"a" * 100)
+    with open(local_path, "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:
+        append_bytes(remote_path, b"b" * 1000)
+        assert mapping[500] == b"b"
+        store_and_flush(mapping)
+    assert remote_path.read_bytes()[500:505] == b"store"
+
+
 @pytest.mark.xfail(reason="page3-1: a refresh that waits for a page read raises the kernel's size too late",
                    raises=AssertionError, strict=False)
 def test_store_to_an_append_is_saved_if_a_refresh_begins_during_its_page_read(shots_cluster):

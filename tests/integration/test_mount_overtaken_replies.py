@@ -168,5 +168,4 @@ def is_store_to_polled_append_saved(clients):
 @pytest.mark.parametrize("is_store_saved", [is_store_after_overtaken_truncation_saved, is_store_to_polled_append_saved],
                          ids=["overtakes_a_truncation", "only_the_mapping"])
 def test_unlocked_store_to_an_append_is_saved(clients, is_store_saved):
-    # A page read stops waiting for a refresh that is starved.
-    assert sum(is_store_saved(clients) for _ in range(5)) >= 3
+    assert is_store_saved(clients)

@@ -55,6 +55,21 @@ def test_late_write_of_a_paused_host_keeps_its_room(shots_cluster):
     assert log_bytes + frame_bytes + write_until_error(other.path / "rest") == 4 * MIB
 
 
+@pytest.mark.xfail(reason="quota-1: a write that needs a silent host's allowance fails instead of waiting",
+                   raises=AssertionError)
+def test_quota_can_be_filled_while_a_buffering_host_is_paused(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--set", "meta.session_timeout=15s")
+    cluster.run("volume", "create", "shots", "--quota", "4M")
+    holder, other = cluster.mount("shots", "--write-back"), cluster.mount("shots")
+    with open(holder.path / "log", "wb", buffering=0) as file:
+        file.write(bytes(MIB // 16))
+        os.kill(holder.get_pid(), signal.SIGSTOP)
+        try:
+            assert write_until_error(other.path / "frame") >= 4 * MIB - MIB // 16
+        finally:
+            os.kill(holder.get_pid(), signal.SIGCONT)
+
+
 def test_new_quota_applies_to_an_open_file_and_loses_no_buffered_write(shots_cluster):
     path = shots_cluster.mount("shots", "--write-back").path / "frame"
     with open(path, "wb", buffering=0) as file:

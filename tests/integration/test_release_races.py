@@ -91,9 +91,11 @@ def test_import_of_a_subset_keeps_the_mark_of_a_running_import(channel):
     for index in range(5000):
         (source / "textures" / str(index)).touch()
     mount = cluster.mount("assets").path
+    # Otherwise both imports may create "scene", which fails the slower one.
+    cluster.run("import", source, "assets:library", "--exclude", "textures")
     full_import = cluster.spawn("import", source, "assets:library")
     with contextlib.ExitStack() as stack:
-        while not (mount / "library").exists():
+        while not (mount / "library/textures").exists():
             assert full_import.poll() is None
         full_import.send_signal(signal.SIGSTOP)
         stack.callback(full_import.send_signal, signal.SIGCONT)
