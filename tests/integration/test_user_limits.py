@@ -38,5 +38,6 @@ def test_limited_user_buffers_little(shots_cluster):
     (root / "earlier").write_bytes(bytes(64 * MIB))
     with run_limited_writers(shots_cluster, root, 2, 28) as processes:
         wait_until(lambda: measure_written_bytes(processes) >= 5 * MIB, "the writers buffer")
+        wait_until(lambda: len(list(root.iterdir())) == 3, "both writers have created their files")
         # This recalls the leases, and so waits for all that is buffered.
         assert sum((reader / name).stat().st_size for name in ("0", "1")) < 28 * MIB
