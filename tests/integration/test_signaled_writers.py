@@ -118,6 +118,34 @@ os.write(descriptor, b'half'); """
     check_causes(assets_cluster, dict.fromkeys(("/duplicate", "/reopened", "/shell"), "writer-killed"))
 
 
+@pytest.mark.parametrize("other_handle_count", [0, pytest.param(3, marks=pytest.mark.xfail(
+    reason="KB16: with more than 4 writable handles, a writer ends with its first close", raises=AssertionError))])
+def test_writer_that_has_written_through_a_second_handle_marks_its_file(assets_cluster, other_handle_count):
+    run_writer(assets_cluster.mount("assets").path / "half", f"""
+signal.signal(signal.SIGTERM, lambda *_: (os.closerange(descriptor, 64), os._exit(143)))
+for _ in range({other_handle_count}): os.open(sys.argv[1], os.O_WRONLY)
+with open(sys.argv[1], 'ab') as file: file.write(b'half')
+signal.raise_signal(signal.SIGTERM)""")
+    check_causes(assets_cluster, {"/half": "writer-killed"})
+
+
+def test_takeover_keeps_the_handles_of_writers_and_whether_they_have_synced(assets_cluster):
+    mount = assets_cluster.mount("assets")
+    write, sync = "os.write(descriptor, b'data'); ", "os.fsync(descriptor); "
+    # The statements before and after the takeover, and the exit status.
+    cases = {"synced": (write + sync, "", 0), "unsynced": (write + sync + write, "", 0),
+             "reopened": (write + sync, "open(sys.argv[1], 'r+b').close(); ", 143)}
+    writers = [start_python(PRELUDE + f"""
+signal.signal(signal.SIGTERM, lambda *_: (os.close(descriptor), os._exit({exit_code})))
+{before}print(flush=True); input(); {after}signal.raise_signal(signal.SIGTERM)""", mount.path / name)
+               for name, (before, after, exit_code) in cases.items()]
+    assert all(writer.stdout.readline() for writer in writers)
+    mount.start()
+    for writer in writers:
+        writer.communicate("\n", 60)
+    check_causes(assets_cluster, {"/unsynced": "writer-killed", "/reopened": "writer-killed"})
+
+
 def test_synced_writes_and_later_changes_of_any_kind_leave_no_mark(assets_cluster):
     root = assets_cluster.mount("assets").path
     prelude = "signal.signal(signal.SIGTERM, lambda *_: 0); terminate = lambda: signal.raise_signal(signal.SIGTERM)\n"

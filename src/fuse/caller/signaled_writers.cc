@@ -1,6 +1,7 @@
 #include "fuse/caller/signaled_writers.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace rowan {
 namespace {
@@ -10,6 +11,8 @@ constexpr Duration kMinExitPollInterval = 10ms;
 constexpr Duration kMaxExitPollInterval = 500ms;
 // At multiples of this size, `writers_` drops the processes that have exited. A job's log can have any number of them.
 constexpr size_t kPruningInterval = 64;
+// Bounds `writers_`, which would otherwise be quadratic in the number of processes that each open one log.
+constexpr ptrdiff_t kMaxPresumedHandleCount = 4;
 
 }  // namespace
 
@@ -31,6 +34,12 @@ SignaledWriters::Writer& SignaledWriters::InsertWriter(WriterKey key, uint64_t s
     });
   }
   return entry->second;
+}
+
+void SignaledWriters::MergeWriter(WriterKey key, const Writer& source) {
+  Writer& writer = InsertWriter(key, source.signal_count_at_first_change);
+  writer = {std::min(writer.signal_count_at_first_change, source.signal_count_at_first_change),
+            std::max(writer.signal_count_at_last_change, source.signal_count_at_last_change)};
 }
 
 void SignaledWriters::AddWriter(pid_t thread_id) {
@@ -63,14 +72,17 @@ void SignaledWriters::RecordSync() {
   for (auto& [key, writer] : writers_) writer.signal_count_at_last_change.reset();
 }
 
-void SignaledWriters::RecordClose(pid_t thread_id, uint64_t handle) {
+void SignaledWriters::RecordClose(pid_t thread_id, uint64_t handle, const std::map<uint64_t, bool>& open_handles) {
   const pid_t process_id = writers_.empty() ? 0 : FindProcess(thread_id);
   last_writer_ids_ = {};
   const WriterKey key{process_id, handle};
   if (const auto entry = writers_.extract({process_id, kUnknownHandle})) {
-    Writer& writer = writers_.try_emplace(key, entry.mapped()).first->second;
-    writer = {std::min(writer.signal_count_at_first_change, entry.mapped().signal_count_at_first_change),
-              std::max(writer.signal_count_at_last_change, entry.mapped().signal_count_at_last_change)};
+    MergeWriter(key, entry.mapped());
+    if (std::ranges::count(open_handles | std::views::values, true) <= kMaxPresumedHandleCount) {
+      for (const auto& [open_handle, is_writable] : open_handles) {
+        if (is_writable) MergeWriter({process_id, open_handle}, entry.mapped());
+      }
+    }
   }
   const auto found = writers_.find(key);
   if (found == writers_.end()) return;

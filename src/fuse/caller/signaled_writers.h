@@ -25,8 +25,9 @@ class SignaledWriters {
   // `thread_id` is 0 for the kernel's own writes of pages.
   void RecordChange(pid_t thread_id, uint64_t handle, bool has_unsynced_data);
   void RecordSync();
-  // The descriptor may be a duplicate, so its process stays a writer until ForgetHandle.
-  void RecordClose(pid_t thread_id, uint64_t handle);
+  // The descriptor may be a duplicate, so its process stays a writer until ForgetHandle. It may also hold any other
+  // of `open_handles`, which maps each handle of the file to whether it is writable.
+  void RecordClose(pid_t thread_id, uint64_t handle, const std::map<uint64_t, bool>& open_handles);
   void ForgetHandle(uint64_t handle);
   // For a truncation to zero, after which earlier signals have cut nothing short.
   void ForgetSignals();
@@ -53,6 +54,7 @@ class SignaledWriters {
 
   pid_t FindProcess(pid_t thread_id);
   Writer& InsertWriter(WriterKey key, uint64_t signal_count);
+  void MergeWriter(WriterKey key, const Writer& source);
   // Empty while the suspect runs and its deadline has not passed.
   std::optional<bool> CountsAsKilled(const Suspect& suspect) const;
   void StartExpiration();

@@ -53,10 +53,9 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     if (!is_writable) continue;
     for (const pid_t thread_id : state_.writers.mapper_thread_ids) unclosed_writers_.AddMapper(thread_id, handle);
   }
-  // Whether their data is synced is unknown.
   for (const pid_t process_id : state_.writers.process_ids) {
     signaled_writers_.RecordChange(process_id, SignaledWriters::kUnknownHandle,
-                                   /*has_unsynced_data=*/!state_.awaits_first_data);
+                                   state_.has_unsynced_data && !state_.awaits_first_data);
   }
   if (!has_writable_handles()) BeginClose();
   PresumeLockRanges();
@@ -191,7 +190,9 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind ki
   co_await BeginChange(thread_id);
   is_opening_ = false;
   const bool has_data = kind != ChangeKind::kAllocation && kind != ChangeKind::kTruncation;
-  signaled_writers_.RecordChange(thread_id, handle, has_data && kind != ChangeKind::kSyncedWrite);
+  const bool has_unsynced_data = has_data && kind != ChangeKind::kSyncedWrite;
+  signaled_writers_.RecordChange(thread_id, handle, has_unsynced_data);
+  if (has_unsynced_data && thread_id != 0 && !std::exchange(state_.has_unsynced_data, true)) RetainState();
   const Status status = co_await change;
   if (status.ok() && has_data && (state_.awaits_first_data || provisional_failure_)) {
     state_.awaits_first_data = false;
@@ -203,6 +204,11 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind ki
   if (is_provisional) RecordProvisionalFailure(UnfinishedCause::kWriteFailed);
   if (status.ok() || is_provisional || HasFallback(kind, status)) std::move(on_failure).Cancel();
   co_return status;
+}
+
+void OpenFile::RecordSync() {
+  signaled_writers_.RecordSync();
+  if (std::exchange(state_.has_unsynced_data, false)) RetainState();
 }
 
 void OpenFile::MarkUnfinished(pid_t thread_id) {
@@ -251,6 +257,7 @@ void OpenFile::BeginClose() {
   const std::optional<UnfinishedCause> cause = GetProvisionalFailure();
   provisional_failure_.reset();
   state_.awaits_first_data = false;
+  state_.has_unsynced_data = false;
   signaled_writers_.ForgetWriters();
   if (cause) RecordFailure(*cause);
   has_pending_close_ = state_.is_unfinished;
@@ -267,6 +274,7 @@ void OpenFile::ClearFailure() {
   state_.awaits_first_data = has_writable_handles();
   state_.empty_file_holders = {};
   state_.announced_size = 0;
+  state_.has_unsynced_data = false;
   signaled_writers_.ForgetSignals();
   state_.failed_handles.clear();
   RetainState();
@@ -312,7 +320,7 @@ Task<> OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_
   if (!IsWritable(handle)) co_return;
   is_opening_ = false;
   unclosed_writers_.RecordClose(thread_id);
-  signaled_writers_.RecordClose(thread_id, handle);
+  signaled_writers_.RecordClose(thread_id, handle, state_.handles);
   if (signaled_writers_.has_suspects()) RetainState();
   // An empty file with a lock is a lock file, which no holder was to write.
   if (!state_.awaits_first_data || !state_.lock_handles.empty()) co_return;

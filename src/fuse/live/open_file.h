@@ -69,7 +69,7 @@ class OpenFile {
   void RecordTruncation(uint64_t handle, uint64_t size);
   // Whether RemoveHandle may wait for the exit of a process.
   bool HasSignaledWriters(uint64_t handle) const { return signaled_writers_.HasSuspects(handle); }
-  void RecordSync() { signaled_writers_.RecordSync(); }
+  void RecordSync();
   // If has_pending_close, tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
   // For the result of a change of this file.
@@ -157,6 +157,7 @@ class OpenFile {
     // owner of a closed one whose RELEASE is late.
     std::map<uint64_t, LockList> lock_ranges_by_handle;
     std::set<uint64_t> pending_handles;
+    bool has_unsynced_data = false;  // Of any of `writers`.
   };
 
   // Call it after each change of `state_`.
