@@ -56,12 +56,26 @@ std::vector<Mapping> ParseSharedWritableMappings(std::string_view maps_text) {
   return mappings;
 }
 
-// The file position of the descriptor that is the first argument of the thread's call. A call moves it only at its end.
-std::optional<uint64_t> ReadFilePosition(pid_t thread_id) {
+// The first argument of the thread's call.
+std::optional<uint32_t> ReadCallDescriptor(pid_t thread_id) {
   const std::vector<std::string> fields = absl::StrSplit(ReadProcessFile(thread_id, "syscall"), ' ');
   uint32_t descriptor = 0;
   if (fields.size() < 2 || !absl::SimpleHexAtoi(fields[1], &descriptor)) return std::nullopt;
-  const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor));
+  return descriptor;
+}
+
+// Whether the descriptor of the thread's call is an eventfd, a pipe, a socket or the like, whose link is not a path.
+bool HasAnonymousDescriptor(pid_t thread_id) {
+  const std::optional<uint32_t> descriptor = ReadCallDescriptor(thread_id);
+  const std::string target = descriptor ? ReadLink(fmt::format("/proc/{}/fd/{}", thread_id, *descriptor)) : "";
+  return !target.empty() && !target.starts_with('/');
+}
+
+// The file position of the descriptor of the thread's call. A call moves it only at its end.
+std::optional<uint64_t> ReadFilePosition(pid_t thread_id) {
+  const std::optional<uint32_t> descriptor = ReadCallDescriptor(thread_id);
+  if (!descriptor) return std::nullopt;
+  const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", *descriptor));
   const std::vector<uint64_t> numbers = ParseStatusField("\n" + text, "pos", 10);
   return numbers.empty() ? std::nullopt : std::optional(numbers.front());
 }
@@ -88,8 +102,9 @@ BufferMappings ReadBufferMappings(pid_t thread_id, ByteRange range) {
   if (mappings.empty()) return {};
   const SystemCall call = ReadSystemCall(thread_id);
   if (call.kind == CallKind::kSplice) return {};
-  const std::vector<iovec> buffers =
-      call.kind == CallKind::kRead ? ReadPinnedBuffers(thread_id, call, range) : std::vector<iovec>();
+  // The submitter of an asynchronous read may be waiting in another `read`.
+  const bool is_file_read = call.kind == CallKind::kRead && !HasAnonymousDescriptor(thread_id);
+  const std::vector<iovec> buffers = is_file_read ? ReadPinnedBuffers(thread_id, call, range) : std::vector<iovec>();
   BufferMappings result{.are_buffers_known = !buffers.empty()};
   for (const Mapping& mapping : mappings) {
     const auto add_overlap = [&](uint64_t start_address, uint64_t end_address) {

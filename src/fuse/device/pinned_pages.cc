@@ -28,6 +28,12 @@ bool HasOverlap(ByteRange left, ByteRange right) {
   return left.offset < GetEndOffset(right) && right.offset < GetEndOffset(left);
 }
 
+bool HasRunningDrop(const std::list<NodeRange>& running_drops, const NodeRange& buffer) {
+  return std::ranges::any_of(running_drops, [&](const NodeRange& pages) {
+    return pages.node == buffer.node && HasOverlap(pages.range, buffer.range);
+  });
+}
+
 }  // namespace
 
 PinnedPages::PinnedPages(Kernel& kernel) : kernel_(kernel), thread_drop_counts_(kMaxThreadCount) {}
@@ -136,8 +142,14 @@ Task<Status> PinnedPages::CheckRead(Read read) {
   }
   // Only a reply that has been applied is certain to have sent its write-backs.
   const auto has_attribute_reply = [&](const NodeRange& buffer) { return attribute_replies_.contains(buffer.node); };
+  // Any reply to an asynchronous read locks its buffer's pages on this thread, and a drop holds such a lock while it
+  // waits for a WRITE. Only a synchronous read has known buffers.
+  const auto may_block_reply = [&](const NodeRange& buffer) {
+    return !mappings.are_buffers_known && HasRunningDrop(running_drops_, buffer);
+  };
   const TimePoint deadline = kernel_.runtime().Now() + kAttributeReplyTimeout;
-  while (std::ranges::any_of(mappings.ranges, has_attribute_reply) && kernel_.runtime().Now() < deadline) {
+  while (std::ranges::any_of(mappings.ranges, may_block_reply) ||
+         (std::ranges::any_of(mappings.ranges, has_attribute_reply) && kernel_.runtime().Now() < deadline)) {
     co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
     UpdateAttributeReplies();
   }
@@ -154,14 +166,11 @@ bool PinnedPages::MayHaveLostPages(const Read& read, const NodeRange& buffer, bo
   const auto found = files_.find(buffer.node);
   if (found == files_.end()) return false;
   const File& file = found->second;
-  const auto is_of_buffer = [&](const NodeRange& pages) {
-    return pages.node == buffer.node && HasOverlap(pages.range, buffer.range);
-  };
   const auto may_follow_pin = [&](const Drop& drop) {
     return drop.number > read.drop_count && HasOverlap(drop.range, buffer.range) &&
            (is_buffer_known || drop.end_time > read.arrival_time - kMaxHiddenPinDuration);
   };
-  return std::ranges::any_of(running_drops_, is_of_buffer) || std::ranges::any_of(file.drops, may_follow_pin) ||
+  return HasRunningDrop(running_drops_, buffer) || std::ranges::any_of(file.drops, may_follow_pin) ||
          (file.attribute_reply_number > read.drop_count && std::ranges::any_of(file.write_backs, may_follow_pin));
 }
 

@@ -1,0 +1,78 @@
+"""An asynchronous read into a shared mapping is saved or refused while another host changes the mapped file."""
+
+import ctypes
+import mmap
+import multiprocessing
+import os
+import struct
+import subprocess
+import threading
+import time
+
+import pytest
+
+from mount_support import requires_root
+from test_mount_kernel_state import MS_SYNC
+from test_mount_page_cache import PAGE
+from test_mount_slow_callers import repeat_in_process
+from test_mount_split_calls import IO_GETEVENTS, IO_SETUP, IO_SUBMIT, LIBC
+
+PAGE_COUNT = 150
+IOCB_FLAG_RESFD = 1
+MAX_READ_SECONDS = 6
+
+
+def read_pages(root, fifo_path, wait_method, results):
+    """Reads "source" into a mapping of "target", and stores each page's result in `results`."""
+    source, target = os.open(root / "source", os.O_RDONLY | os.O_DIRECT), os.open(root / "target", os.O_RDWR)
+    mapping = mmap.mmap(target, PAGE_COUNT * PAGE)
+    start_address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+    context, one, event = ctypes.c_ulong(), ctypes.c_long(1), (ctypes.c_int64 * 4)()
+    assert LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
+    event_descriptor, fifo = os.eventfd(0), os.open(fifo_path, os.O_RDWR)
+
+    def forward_events():
+        while True:
+            os.write(fifo, os.read(event_descriptor, 8))
+
+    if wait_method == "fifo":
+        threading.Thread(target=forward_events, daemon=True).start()
+    deadline = time.monotonic() + MAX_READ_SECONDS
+    for index in range(PAGE_COUNT):
+        address = start_address + index * PAGE
+        request = ctypes.create_string_buffer(
+            struct.pack("20xIQQQ8xII", source, address, PAGE, index * PAGE, IOCB_FLAG_RESFD, event_descriptor), 64)
+        assert LIBC.syscall(IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
+        if wait_method != "getevents":
+            os.read(fifo if wait_method == "fifo" else event_descriptor, 8)
+        assert LIBC.syscall(IO_GETEVENTS, context, one, one, event, None) == 1
+        assert LIBC.msync(ctypes.c_void_p(address), ctypes.c_size_t(PAGE), MS_SYNC) == 0
+        results[index] = event[2]
+        if time.monotonic() > deadline:
+            break
+
+
+@requires_root
+@pytest.mark.parametrize("wait_method, timeout", [("getevents", 120), ("eventfd", 120), pytest.param(
+    "fifo", 10, marks=pytest.mark.xfail(reason="call5-2, call5-3: another file's read hides the request's buffer",
+                                        raises=AssertionError, strict=False))])
+def test_asynchronous_read_into_a_mapping_is_saved_or_refused(shots_cluster, tmp_path, wait_method, timeout):
+    local_root, remote_root = (shots_cluster.mount("shots").path for _ in range(2))
+    expected = os.urandom(PAGE_COUNT * PAGE)
+    (remote_root / "source").write_bytes(expected)
+    (remote_root / "target").write_bytes(bytes(len(expected) + PAGE))
+    os.mkfifo(tmp_path / "fifo")
+    results = multiprocessing.RawArray("l", PAGE_COUNT)
+    reader = multiprocessing.Process(target=read_pages, args=(local_root, tmp_path / "fifo", wait_method, results))
+    with open(remote_root / "target", "r+b", 0) as remote, \
+            repeat_in_process(lambda: (os.pwrite(remote.fileno(), b"x", len(expected)), time.sleep(0.02))):
+        reader.start()
+        reader.join(timeout)
+        if reader.is_alive():
+            subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", local_root], timeout=60)
+            reader.kill()
+            reader.join(60)
+    assert reader.exitcode == 0
+    actual = (remote_root / "target").read_bytes()
+    pages = [slice(index * PAGE, (index + 1) * PAGE) for index, result in enumerate(results) if result == PAGE]
+    assert [page.start for page in pages if actual[page] != expected[page]] == []
