@@ -8,3 +8,5 @@
 - **Cost:** The file `volumes` in a gateway's data directory. Its grants are then those of its saved topology, as for a
   gateway that is cut off.
 - **Test:** `test_restarted_gateway_serves_another_cell_without_the_catalog`
+- **Open,** and not attempted in code: a failover to a gateway that has never served the volume gives EIO while the catalog is
+  down. Expected failure: `test_mount_fails_over_to_an_unused_gateway_without_the_catalog`.

@@ -16,3 +16,6 @@ Tests: `test_read_into_a_mapping_is_saved_although_its_pages_are_dropped` and `t
 
 In Linux 6.12, `fuse_file_mmap` calls `invalidate_inode_pages2` for every direct handle and sends no request, and that function
 ignores references to a page. See also bug-client4-2.
+
+A later independent test measured the loss beside this host's write to the same page: about 10% of such reads with
+`--write-back` and a write every 2 ms.

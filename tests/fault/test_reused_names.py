@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import wait_until
-from mount_support import expect_errno
 
 CATALOG_NODES = ("meta-0", "meta-1", "meta-2")
 
@@ -51,8 +50,9 @@ def test_reused_name_does_not_lead_to_the_old_volume_without_a_catalog(cluster, 
     cluster.kill_nodes(*CATALOG_NODES)
     cluster.start_node("gateway-0")
     wait_until(lambda: is_read_successful(root / "textures/frame"), "a current name works without the catalog")
-    with expect_errno(errno.EIO):
+    with pytest.raises(OSError) as error:
         (root / "shots/frame").read_text()
+    assert error.value.errno == errno.EIO
 
 
 def test_call_whose_lookup_has_timed_out_does_not_reach_the_old_volume(cluster):

@@ -184,6 +184,43 @@ def test_running_programs_outlast_an_outage_after_another_hosts_changes(shots_cl
             assert list_responding_programs() == list(processes)
 
 
+@pytest.mark.xfail(reason="mount5-5: an outage within 5 s of a change of the data drops the file's pages",
+                   raises=(AssertionError, BrokenPipeError), strict=False)
+def test_running_program_outlasts_an_outage_directly_after_another_hosts_append(shots_cluster):
+    local_root, remote_root = shots_cluster.mount("shots", "--io-timeout", 2).path, shots_cluster.mount("shots").path
+    shutil.copy("/bin/cat", remote_root / "cat")
+    with subprocess.Popen(["cat"], executable=local_root / "cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          bufsize=0) as process:
+        def echo_byte():
+            process.stdin.write(b"x")
+            return process.stdout.read(1)
+
+        echo_byte()
+        append_bytes(remote_root / "cat", b"x")
+        (local_root / "cat").stat()
+        echo_byte()
+        with pause_nodes(shots_cluster, shots_cluster.list_nodes("gateway")):
+            time.sleep(2)  # The watch ends.
+            assert echo_byte() == b"x"
+
+
+@pytest.mark.xfail(reason="sig6-1: the refresh of a dirty mapping ends only after the other host's write",
+                   raises=AssertionError, strict=False)
+def test_another_hosts_write_reaches_a_dirty_mapping_before_it_returns(shots_cluster):
+    roots = [shots_cluster.mount("shots", "--gateway", "gateway-0").path for _ in range(2)]
+    for name in map(str, range(12)):
+        (roots[1] / name).write_bytes(bytes(16 * PAGE))
+        with contextlib.ExitStack() as stack:
+            local, remote = (os.open(root / name, os.O_RDWR) for root in roots)
+            stack.callback(os.close, local)
+            stack.callback(os.close, remote)
+            mapping = stack.enter_context(mmap.mmap(local, 16 * PAGE))
+            mapping[0] = mapping[8 * PAGE] + 1
+            time.sleep(0.1)  # Both hosts get their watches.
+            os.pwrite(remote, b"\1", 8 * PAGE)
+            assert mapping[8 * PAGE] == 1
+
+
 def is_store_to_unseen_append_saved(roots, name, run_store):
     (roots[1] / name).write_bytes(b"a" * 100)
     with open(roots[0] / name, "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:
