@@ -29,7 +29,7 @@ GroupRunner::GroupRunner(HostContext& host, GroupConfig config)
 Task<Status> GroupRunner::Start() {
   Status status = co_await OpenStorage();
   if (status.code == ErrorCode::kNoSpace) {
-    co_await DeleteReserve();
+    co_await DeleteReserve(/*is_startup=*/true);
     status = co_await OpenStorage();
   }
   ROWAN_CO_RETURN_IF_ERROR(status);

@@ -109,7 +109,7 @@ class GroupRunner : public RaftGroup {
   bool IsCheckpointDue() const;
   Task<> RunCheckpoints();
   Task<Status> WriteCheckpoint();
-  Task<> DeleteReserve();
+  Task<> DeleteReserve(bool is_startup = false);
   Task<> WaitForSpace();
   Task<> SendSnapshotTo(GroupMember receiver);
   Task<Status> InstallSnapshot();

@@ -90,10 +90,10 @@ Task<> GroupRunner::ReopenAfterFailures() {
   }
 }
 
-Task<> GroupRunner::DeleteReserve() {
+Task<> GroupRunner::DeleteReserve(bool is_startup) {
   host_.condition.is_space_low = true;
-  std::ignore = co_await host_.reserve.Call(host_.runtime, [](SpaceReserve& reserve) -> Task<Status> {
-    co_await reserve.Release();
+  std::ignore = co_await host_.reserve.Call(host_.runtime, [is_startup](SpaceReserve& reserve) -> Task<Status> {
+    co_await (is_startup ? reserve.ReleaseForStartup() : reserve.Release());
     co_return Status();
   });
 }

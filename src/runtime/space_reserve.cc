@@ -16,6 +16,9 @@ constexpr uint64_t kWriteBytes = 1 * kMiB;
 // Opening a key-value store creates several files.
 constexpr size_t kReservedInodeCount = 64;
 constexpr char kInodeDirectorySuffix[] = "-inodes";
+constexpr char kStartupFileSuffix[] = "-startup";
+// Opening a key-value store writes only its manifest and its options.
+constexpr uint64_t kStartupReserveBytes = 1 * kMiB;
 
 }  // namespace
 
@@ -45,17 +48,24 @@ Task<Status> SpaceReserve::Refresh() {
 }
 
 Task<Status> SpaceReserve::Allocate() {
+  if (keeps_headroom_ && reserve_bytes_ > kStartupReserveBytes) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await FillFile(path_ + kStartupFileSuffix, kStartupReserveBytes));
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await FillFile(path_, reserve_bytes_));
+  co_return co_await runtime_.disk().ReserveInodes(path_ + kInodeDirectorySuffix, kReservedInodeCount);
+}
+
+Task<Status> SpaceReserve::FillFile(std::string path, uint64_t size_bytes) {
   ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                            co_await runtime_.disk().OpenFile(path_, Disk::OpenMode::kCreateIfMissing));
+                            co_await runtime_.disk().OpenFile(path, Disk::OpenMode::kCreateIfMissing));
   // Zeros would take no space on a file system that compresses, or after a sparse copy of the directory.
-  Buffer filler = Buffer::Allocate(std::min(kWriteBytes, reserve_bytes_));
+  Buffer filler = Buffer::Allocate(std::min(kWriteBytes, size_bytes));
   std::ranges::generate(filler.mutable_span(),
                         [generator = std::minstd_rand()]() mutable { return static_cast<char>(generator()); });
-  for (uint64_t offset = file->GetSize(); offset < reserve_bytes_; offset += filler.size()) {
+  for (uint64_t offset = file->GetSize(); offset < size_bytes; offset += filler.size()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(offset, filler, Durability::kBuffered));
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await file->Sync());
-  co_return co_await runtime_.disk().ReserveInodes(path_ + kInodeDirectorySuffix, kReservedInodeCount);
+  co_return co_await file->Sync();
 }
 
 Task<> SpaceReserve::Release() {
@@ -65,6 +75,12 @@ Task<> SpaceReserve::Release() {
   for (const std::string& path : {path_, path_ + kInodeDirectorySuffix}) {
     if (const Status status = co_await runtime_.disk().Remove(path); !status.ok()) LogWarning("{}: {}", path, status);
   }
+}
+
+Task<> SpaceReserve::ReleaseForStartup() {
+  co_await Release();
+  const std::string path = path_ + kStartupFileSuffix;
+  if (const Status status = co_await runtime_.disk().Remove(path); !status.ok()) LogWarning("{}: {}", path, status);
 }
 
 }  // namespace rowan

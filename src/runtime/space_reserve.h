@@ -27,6 +27,9 @@ class SpaceReserve {
   Task<> Maintain();
   // Call it after kNoSpace.
   Task<> Release();
+  // Call it after kNoSpace during startup. Also deletes the startup reserve, a smaller file that exists with
+  // `keeps_headroom` and that Release keeps, because a running node consumes whatever Release frees.
+  Task<> ReleaseForStartup();
   // True while so little space is free that only commands that free space should be proposed.
   bool is_space_low() const { return is_space_low_; }
   // True while writes could use up the headroom within seconds. Poll at kShortPollInterval then.
@@ -36,6 +39,7 @@ class SpaceReserve {
  private:
   Task<Status> Refresh();
   Task<Status> Allocate();
+  Task<Status> FillFile(std::string path, uint64_t size_bytes);
 
   Runtime& runtime_;
   const std::string path_;

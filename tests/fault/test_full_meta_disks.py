@@ -5,11 +5,13 @@ import errno
 import os
 import shutil
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import wait_until
+from test_space_reclamation import fill_file_system
 from workload import MIB, generate_data
 
 TIMEOUT = 120
@@ -60,7 +62,7 @@ def limit_free_space(disk, free_bytes):
     subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(disk).used + free_bytes}", disk], check=True)
 
 
-def refill_disks(cluster, directory, file_count):
+def refill_disks(cluster, directory, file_count, timeout=TIMEOUT):
     """Creates files in the space that deletions are freeing, and checks that some is left."""
     remaining_indexes = list(range(-file_count, 0))
 
@@ -71,7 +73,7 @@ def refill_disks(cluster, directory, file_count):
                 remaining_indexes.pop()
         return not remaining_indexes
 
-    wait_until(create_remaining_files, f"{file_count} new files exist", TIMEOUT)
+    wait_until(create_remaining_files, f"{file_count} new files exist", timeout)
     cluster.wait_until_healthy(TIMEOUT)
 
 
@@ -117,3 +119,72 @@ def test_snapshot_arrives_on_a_disk_without_room_for_two_stores(create_limited_c
     cluster.kill_nodes("meta-0")
     create_file(directory, "new")
     verify_files(directory, range(0, 3100, 10))
+
+
+@pytest.mark.parametrize("restart_count, timeout", [(1, TIMEOUT), pytest.param(2, 15, marks=pytest.mark.xfail(
+    reason="disk5-3: the startup reserve serves only one restart", raises=(AssertionError, TimeoutError),
+    strict=False))])
+def test_meta_server_restarts_after_it_has_consumed_its_reserve(create_limited_cluster, restart_count, timeout):
+    cluster, directory, disks = create_limited_cluster(400 * MIB)
+    disk = disks["meta-2"]
+    create_files(directory, range(100))
+    wait_until((disk / "data/raft/reserve-inodes").exists, "meta-2 has its reserve", timeout)
+    fill_file_system(disk)
+    # The other two servers have space, so writes continue.
+    create_files(directory, range(100, 1100))
+
+    def is_reported_full():
+        return any("meta-2" in line and "its disk is" in line
+                   for line in cluster.run("status", check=False).stdout.splitlines())
+
+    def has_failed_to_start():
+        return any("cannot start" in line for line in cluster.read_logs()["meta-2"])
+
+    def start_node():
+        with contextlib.suppress(TimeoutError):  # The process can exit before start_node sees it.
+            cluster.start_node("meta-2")
+
+    for _ in range(restart_count):
+        cluster.stop_node("meta-2")
+        fill_file_system(disk)
+        wait_until(lambda: not is_reported_full(), "the last report of meta-2 has expired", timeout)
+        threading.Thread(target=start_node, daemon=True).start()
+        wait_until(lambda: is_reported_full() or has_failed_to_start(), "meta-2 reports or exits", timeout)
+        assert not has_failed_to_start()
+    (disk / "filler").unlink()
+    cluster.wait_until_healthy(timeout)
+    cluster.kill_nodes("meta-0")
+    verify_files(directory, range(0, 1100, 50))
+
+
+@pytest.mark.long_running
+@pytest.mark.xfail(reason="disk5-5: the meta server with the least space stays full", raises=AssertionError,
+                   strict=False)  # A snapshot transfer frees the disk, if the leader happens to drop its log.
+def test_deletions_free_the_smallest_meta_disk(create_limited_cluster):
+    cluster, directory, disks = create_limited_cluster(1024 * MIB)
+    limit_free_space(disks["meta-2"], 60 * MIB)
+    create_files(directory, range(1400))
+    for index in range(1400):
+        (directory / str(index)).unlink()
+    try:
+        cluster.wait_until_healthy(15)
+    except TimeoutError as error:
+        raise AssertionError("meta-2 has not recovered") from error
+
+
+@pytest.mark.long_running
+@pytest.mark.xfail(reason="disk5-2: a deleted snapshot keeps its records on full meta disks", raises=AssertionError,
+                   strict=False)  # The space that compaction frees elsewhere varies.
+def test_deleting_a_snapshot_frees_full_disks(create_limited_cluster):
+    cluster, directory, disks = create_limited_cluster(1024 * MIB)
+    create_files(directory, range(1500))
+    cluster.run("snapshot", "create", "files", "monday")
+    for index in range(1500):
+        (directory / str(index)).unlink()
+    for disk in disks.values():
+        limit_free_space(disk, 24 * MIB)
+    cluster.run("snapshot", "delete", "files", "monday")
+    try:
+        refill_disks(cluster, directory, 500, timeout=15)
+    except TimeoutError as error:
+        raise AssertionError("the disks are still full") from error

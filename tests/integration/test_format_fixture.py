@@ -146,6 +146,7 @@ def get_unfinished_causes(cluster, volume):
 def pack_archive(cluster, name):
     # Certificates expire, so the test issues its own. A reserve is incompressible, and a node creates it again.
     subprocess.run(["tar", "--sparse", "--owner=0", "--group=0", "--exclude=tls", "--exclude=reserve",
+                    "--exclude=reserve-startup",
                     "--no-wildcards-match-slash", "--exclude=nodes/*/log", "--exclude=client-*/log", "-cJf",
                     get_archive_path(name), "-C", cluster.root, "cluster",
                     *(client.state_directory.name for client in cluster.clients)], check=True)
