@@ -13,3 +13,5 @@ version 4), and a lock is reclaimed from any session that the client continues. 
 tried first; an existing test showed that this takes another session's marks, so both must continue a common one.
 
 **Test.** `test_untaken_locks_survive_a_fault_during_their_reclaim`.
+
+**Limit.** By reading, the first expired session leaves the list after 16 failed attempts, and its open files then stay `session-ended`.
