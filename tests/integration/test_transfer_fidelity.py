@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness import run_rowan, wait_until
+from harness import CommandError, run_rowan, wait_until
 from harness.processes import ROWAN_BINARY
 from test_transfer import MIB, create_files, create_many_files, describe_tree, list_files
 
@@ -327,6 +327,20 @@ def test_keep_going_passes_an_xattr_without_room(cluster, source):
     assert list_files(cluster.root / "copy") == ["b/frame"]
 
 
+def start_damaged_cluster(cluster):
+    """A store may find the damage at once. The cluster is then never healthy, but must have no other problem."""
+    try:
+        cluster.start("--timeout", 10)
+    except CommandError as error:
+        assert "is not healthy" in str(error)
+
+        def has_only_damage():
+            findings = cluster.try_json("status").get("findings")
+            return findings is not None and all(" objects " in finding["description"] for finding in findings)
+
+        wait_until(has_only_damage, "the damage is the only problem")
+
+
 def damage_file(cluster, marker):
     """Corrupts every copy of the data that contains `marker`."""
     wait_until(lambda: cluster.run_json("fsck")["under_replicated_object_count"] == 0, "all copies are stored")
@@ -335,7 +349,7 @@ def damage_file(cluster, marker):
         with path.open("r+b") as file:
             if (offset := file.read().find(marker)) >= 0:
                 os.pwrite(file.fileno(), bytes(len(marker)), offset)
-    cluster.start()
+    start_damaged_cluster(cluster)
 
 
 def test_keep_going_passes_a_lost_file_and_import_repairs_it(cluster, source):
