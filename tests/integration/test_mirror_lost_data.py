@@ -118,6 +118,36 @@ def test_block_mirror_omits_only_the_lost_range(clusters, is_overwritten):
     standby.run("fsck")
 
 
+@pytest.mark.long_running
+def test_lost_range_is_recovered_with_its_holes_also_after_a_resync_to_an_older_snapshot(clusters):
+    primary, standby = clusters
+    primary.run("volume", "create", "disk", "--block", "2M")
+    import_file(primary, "disk", MARKER.ljust(2 * MIB, b"x"))
+    primary.run("snapshot", "create", "disk", "damaged")
+    damage_after_backup(primary)
+    assert "`rowan fsck disk`" in get_error(primary, "mirror", "disk", "--to", standby.config)
+    restore_stores(primary)
+    content = bytes(MIB // 2).ljust(2 * MIB, b"x")
+    # The import punches a hole into the lost range, and does not reach the rest of it.
+    with open(primary.root / "sparse", "wb") as file:
+        file.truncate(MIB // 2)
+    primary.run("import", "--ignore-times", primary.root / "sparse", "disk")
+
+    def verify_mirror():
+        assert export_file(standby, "disk") == content
+        assert [cluster.run_json("volume", "show", "disk")["used_bytes"] for cluster in clusters] == [3 * MIB // 2] * 2
+
+    run_mirror(primary, standby, "disk")
+    verify_mirror()
+    standby.run("volume", "promote", "disk")
+    standby.run("mirror", "disk", "--to", primary.config, "--resync")
+    primary.run("volume", "promote", "disk")
+    # This leaves "damaged" as the last common snapshot.
+    primary.run("mirror", "disk", "--detach")
+    primary.run("mirror", "disk", "--to", standby.config, "--resync")
+    verify_mirror()
+
+
 @requires_root
 @pytest.mark.long_running
 def test_block_mirror_before_the_upgrade_keeps_its_version_until_lost_data_is_overwritten(create_cluster):

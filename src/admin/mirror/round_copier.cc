@@ -144,7 +144,28 @@ class RoundCopier {
       for (const Status& status : co_await RunAll(std::move(copies))) ROWAN_CO_RETURN_IF_ERROR(status);
       if (recovered_ranges_.size() == recovered_count) break;
     }
+    // One at a time, because the mirror ignores a page that a later one has overtaken.
+    for (const FileRange& range : std::exchange(rewritten_ranges_, {})) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await CopyHoles(range));
+    }
     co_return Status();
+  }
+
+  // Requires that `copied` lies within a linked file of the source.
+  Task<Status> CopyHoles(FileRange copied) {
+    const uint64_t end_offset = copied.range.offset + copied.range.length;
+    MirrorChanges changes;
+    for (uint64_t offset = copied.range.offset; offset < end_offset;) {
+      const FindDataQuery query{copied.inode, {offset, end_offset - offset}};
+      ROWAN_CO_ASSIGN_OR_RETURN(DataRanges found, co_await link_.QuerySource(source_view_, query));
+      found.ranges.push_back({found.end_offset, 0});
+      for (const ByteRange& data : found.ranges) {
+        if (data.offset > offset) changes.holes.push_back({copied.inode, {offset, data.offset - offset}});
+        offset = data.offset + data.length;
+      }
+    }
+    if (changes.holes.empty()) co_return Status();
+    co_return co_await SendStep(ApplyMirrorChanges{++page_number_, std::move(changes)});
   }
 
   Task<Status> RecoverRange(FileRange lost) {
@@ -155,6 +176,7 @@ class RoundCopier {
       co_await link_.rate_limiter.Acquire(length);
       ROWAN_CO_RETURN_IF_ERROR(co_await writer_.Write({lost.inode, lost.range.offset}, *std::move(data)));
       progress_.copied_bytes += length;
+      rewritten_ranges_.push_back({lost.inode, {lost.range.offset, length}});
     }
     std::erase(lost_ranges_, lost);
     recovered_ranges_.push_back(lost);
@@ -294,6 +316,7 @@ class RoundCopier {
   std::vector<FileRange> lost_ranges_;  // The mirror has recorded each of them.
   std::vector<FileRange> newly_lost_ranges_;
   std::vector<FileRange> recovered_ranges_;
+  std::vector<FileRange> rewritten_ranges_;  // RecoverRange has written zeros for the source's holes in them.
 };
 
 }  // namespace

@@ -360,6 +360,28 @@ Status PromoteMirror(const OperationContext& context) {
   return {};
 }
 
+void RestoreLostRanges(const OperationContext& context, const RecordKey& key, const Chunk& chunk) {
+  std::optional<Mirror>& mirror = context.volume.header.backup.mirror;
+  if (!mirror || context.feature_version < kFeatureVersion4) return;
+  for (const ChunkExtent& extent : chunk.extents) {
+    if (extent.generation != kLostObjectGeneration) continue;
+    const ByteRange range{key.index * kChunkBytes + extent.offset, extent.length};
+    const auto contains_range = [&](const FileRange& lost) {
+      return lost.inode == key.inode && lost.range.offset <= range.offset &&
+             range.offset + range.length <= lost.range.offset + lost.range.length;
+    };
+    std::vector<FileRange>& ranges = mirror->lost_ranges;
+    if (std::ranges::any_of(ranges, contains_range)) continue;
+    // One lost range can span several chunks.
+    const FileRange previous_part{key.inode, {range.offset - extent.object_offset, extent.object_offset}};
+    if (!ranges.empty() && ranges.back() == previous_part) {
+      ranges.back().range.length += range.length;
+    } else {
+      ranges.push_back({key.inode, range});
+    }
+  }
+}
+
 std::optional<std::vector<std::string>> LoadRecoveryCommands(LiveVolume& volume) {
   return LoadStored<std::vector<std::string>>(volume.store(), volume.MakeKey(VolumeTable::kRecoveryCommands));
 }

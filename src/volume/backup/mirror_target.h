@@ -15,6 +15,8 @@ MirrorRound* FindMirrorRound(LiveVolume& volume, SessionId session);
 // Neither the quota nor the size of a block volume limits it: the source has enforced both.
 OperationResult ApplyMirrorWrite(const OperationContext& context, MirrorRound& round, const WriteData& write);
 Status PromoteMirror(const OperationContext& context);
+// Call it when a revert restores `chunk` at `key`, so that a later update copies the ranges that `chunk` lacks.
+void RestoreLostRanges(const OperationContext& context, const RecordKey& key, const Chunk& chunk);
 
 // Absent until an update has ended, and after a demotion.
 std::optional<std::vector<std::string>> LoadRecoveryCommands(LiveVolume& volume);

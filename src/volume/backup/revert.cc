@@ -1,6 +1,7 @@
 #include "volume/backup/revert.h"
 
 #include "volume/backup/mirror_snapshots.h"
+#include "volume/backup/mirror_target.h"
 #include "volume/backup/staged_changes.h"
 #include "volume/map/difference.h"
 #include "volume/map/reclamation.h"
@@ -115,6 +116,7 @@ void RestoreRecord(const OperationContext& context, const Revert& revert, Decode
     uint64_t& count = volume.header.fragmented_chunk_count;
     count += chunk->extents.size() > kMaxUnfragmentedExtents;
     count -= volume.map.Load<Chunk>(key.inode, key.index)->extents.size() > kMaxUnfragmentedExtents;
+    RestoreLostRanges(context, key, *chunk);
   }
   ApplyChange(volume.map, change);
 }
