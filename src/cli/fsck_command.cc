@@ -11,6 +11,8 @@
 namespace rowan {
 namespace {
 
+constexpr size_t kMaxCheckAttemptCount = 10;
+
 struct FsckArguments {
   std::vector<std::string> volume_names;
   bool is_quick = false;
@@ -113,13 +115,27 @@ Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report
   return MakeError(ErrorCode::kCorrupt, "its map lacks records; see \"A map lacks records\" in the runbooks");
 }
 
-void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
+// Starts again if `volume` leaves its shard, because only that shard can tell a lost object from a collected one.
+Result<VolumeCheckReport> CheckObjects(AdminClient& admin, ObjectChecker& checker, VolumeInfo volume) {
   ProgressLine progress_line;
-  const Status map_status = CheckMap(admin, volume, report);
-  const Result<VolumeCheckReport> result = checker.CheckVolume(volume, [&](const VolumeCheckReport& partial) {
+  const auto show_progress = [&](const VolumeCheckReport& partial) {
     progress_line.Update(fmt::format("Checking {}: {} objects, {}", volume.name, partial.object_count,
                                      FormatSize(partial.object_bytes)));
-  });
+  };
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Result<VolumeCheckReport> result = checker.CheckVolume(volume, show_progress);
+    if (result.code() != ErrorCode::kVolumeMoved || attempt_count == kMaxCheckAttemptCount) return result;
+    // This call waits for the end of a cutover.
+    ROWAN_RETURN_IF_ERROR(admin.CallVolume(ListVolumeObjectsRequest{volume.group, volume.id}));
+    ROWAN_ASSIGN_OR_RETURN(const auto location, admin.CallCatalog(LocateVolumeRequest{volume.id}));
+    if (!location) return result;
+    volume.group = *location;
+  }
+}
+
+void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
+  const Status map_status = CheckMap(admin, volume, report);
+  const Result<VolumeCheckReport> result = CheckObjects(admin, checker, volume);
   if (const Status status = result.ok() ? map_status : result.status(); !status.ok()) {
     // A volume may be purged during the check.
     const auto location = admin.CallCatalog(LocateVolumeRequest{volume.id});

@@ -175,6 +175,17 @@ def test_fsck_fails_if_a_volume_with_lost_objects_moves(create_mounted_cluster):
     assert fsck.wait(TIMEOUT) == 1
 
 
+def test_fsck_follows_a_volume_that_moves(create_cluster):
+    cluster = create_cluster("--stores", 3, "--gateways", 1)
+    cluster.run("volume", "create", "files")
+    cluster.run("import", cluster.config, "files:settings")
+    for index in range(16):
+        move = cluster.spawn("volume", "move", "files", f"shard-{2 + index % 2}")
+        while move.poll() is None:
+            assert cluster.run_json("fsck")["object_count"] == 1
+        assert move.returncode == 0
+
+
 def test_full_stores_purge_deleted_snapshots(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     files = write_files(directory, 55)
