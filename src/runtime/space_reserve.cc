@@ -84,7 +84,13 @@ Task<> SpaceReserve::ReleaseForStartup() {
 }
 
 Task<Status> SpaceReserve::RestoreStartupReserve() {
-  if (!keeps_headroom_ || reserve_bytes_ <= kStartupReserveBytes) co_return Status();
+  if (!keeps_headroom_) {
+    // There is no separate startup reserve. Maintain completes the file once there is ample space.
+    std::ignore = co_await runtime_.disk().ReserveInodes(path_ + kInodeDirectorySuffix, kReservedInodeCount);
+    ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
+    co_return co_await FillFile(path_, std::min(reserve_bytes_, space.available_bytes));
+  }
+  if (reserve_bytes_ <= kStartupReserveBytes) co_return Status();
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
   // The rest is for the records of an election.
   const uint64_t size_bytes = std::min(kStartupReserveBytes, space.available_bytes / 8 * 7);

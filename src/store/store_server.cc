@@ -278,8 +278,10 @@ Task<Status> StoreServer::Start() {
   };
   Result<std::unique_ptr<ObjectLog>> log = co_await open_log();
   if (log.code() == ErrorCode::kNoSpace) {
-    co_await state.reserve.Release();
+    co_await state.reserve.ReleaseForStartup();
     log = co_await open_log();
+    // The program that has filled the disk would take this space, which the next start needs too.
+    std::ignore = co_await state.reserve.RestoreStartupReserve();
   }
   ROWAN_CO_ASSIGN_OR_RETURN(state.log, std::move(log));
   state.tasks.Spawn(state.reserve.Maintain());

@@ -204,6 +204,25 @@ def fill_file_system(directory):
     assert error.value.errno == errno.ENOSPC
 
 
+def test_store_restarts_repeatedly_on_a_file_system_that_stays_full(create_cluster, mount_tmpfs, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1)
+    data_directory = mount_tmpfs(cluster, "store-2", 192 * MIB)
+    cluster.wait_until_healthy(TIMEOUT)
+    cluster.run("volume", "create", "files")
+    files = write_files(cluster.mount("files").path, 4)
+    wait_until_consistent(cluster)
+    wait_until((data_directory / "objects/reserve-inodes").exists, "store-2 has its reserve")
+    for _ in range(6):
+        cluster.stop_node("store-2")
+        fill_file_system(data_directory)
+        line_count = len(cluster.read_logs()["store-2"])
+        cluster.start_node("store-2")
+        wait_until(lambda: any("serves on" in line for line in cluster.read_logs()["store-2"][line_count:]),
+                   "store-2 serves")
+    cluster.kill_nodes("store-0", "store-1")
+    verify_files(cluster, files)
+
+
 @pytest.mark.parametrize("role", ["store", "meta"])
 def test_file_systems_that_another_program_fills(cluster, mount_tmpfs, role):
     data_directories = [mount_tmpfs(cluster, name, 192 * MIB) for name in cluster.list_nodes(role)]
