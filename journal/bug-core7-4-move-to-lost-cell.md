@@ -15,3 +15,6 @@ Once the source has committed the cutover, the target may have served writes. Th
 
 **Test.** `test_move_to_a_cell_that_is_down_is_refused`, `test_move_whose_target_is_lost_can_be_cancelled`,
 `MoveCancellationTest.CancellationAtAnyStepLeavesTheVolumeOnOneShard`.
+
+**Open.** `InterruptedMoveTest.MoveCanBeCancelledIfItsTargetIsLostDuringTheCutover` is the expected failure. No fix exists: the source cannot
+tell a target that has failed from one that is cut off and accepts writes, so resuming the volume could lose those.

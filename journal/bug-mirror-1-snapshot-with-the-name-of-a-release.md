@@ -9,3 +9,4 @@
 - **Limit:** the check passes a channel's other volume until that is promoted too, and a release of the mirror's very last version.
 - **Test:** `test_recovery_commands_do_not_publish_a_snapshot_that_was_taken_of_the_mirror`,
   `test_snapshot_with_the_name_of_a_release_is_mirrored_too`.
+- **Expected failure:** `test_snapshot_of_another_mirror_is_not_published_as_a_release`.

@@ -13,3 +13,6 @@ repeating it is accepted. It is still refused if the channel already has such a 
 
 **Test.** `test_revoked_write_grant_does_not_return_beside_a_pattern` and
 `test_publisher_that_cannot_read_a_volume_keeps_its_channel`.
+
+**Open.** That refusal is the expected failure `test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_source`. It is a clear
+error of one recovery command. No fix has been attempted.

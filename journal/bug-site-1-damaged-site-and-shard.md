@@ -8,3 +8,4 @@
 - **Cost:** while it has such a map, a site reads each new map of that volume in full, and compares all maps after each restart.
 - **Limit:** the host gets EIO even if another site has the records. A read through a gateway still sees the shard's map.
 - **Test:** `SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo`.
+- **Expected failure:** `GatewayRefusesADamagedFileIfEveryReplicaIsDamaged`. No fix has been attempted for gateways.

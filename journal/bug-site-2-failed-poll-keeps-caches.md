@@ -7,3 +7,4 @@
 - **Cost:** a mount may discard them once more when it first uses another site.
 - **Limit:** a site forgets that time at a restart.
 - **Test:** `HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison`.
+- **Expected failure:** `HostDiscardsItsCachesIfItsSiteRestartsBeforeItsFirstSuccessfulPoll`.

@@ -12,4 +12,4 @@ That needs no probe, and the kernel's own next request cannot have the refused s
 Cost: where no probe reaches the inode, the kernel's size stays too large until the next `stat`.
 
 Tests: `test_repeated_failed_write_does_not_undo_a_truncation`. `test_repeated_write_beyond_the_quota_does_not_undo_a_truncation`
-also passed with the first fix; no test waits for its 30 s.
+also passed with the first fix, whereas `test_repeated_failed_write_does_not_undo_a_truncation_that_no_probe_reaches` fails with it.

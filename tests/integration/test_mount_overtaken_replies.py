@@ -109,6 +109,25 @@ def test_repeated_failed_write_does_not_undo_a_truncation(shots_cluster):
         assert (remote_root / name).read_bytes() == b"rotated"
 
 
+@requires_root
+@pytest.mark.long_running
+def test_repeated_failed_write_does_not_undo_a_truncation_that_no_probe_reaches(shots_cluster):
+    remote_path = shots_cluster.mount("shots").path / "file"
+    # This mount can open the file neither by a handle nor through the caller's descriptor.
+    shots_cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"]
+    local_path = shots_cluster.mount("shots").path / "file"
+    write_buffers, buffer = create_asynchronous_call(IOCB_CMD_PWRITEV), create_unreadable_buffer()
+    with open(local_path, "ab", 0) as local, open(remote_path, "r+b", 0) as remote:
+        local.write(b"x" * 5000)
+        local_path.unlink()
+        remote.truncate(7)
+        # The refusals must not end with a timeout, such as one of 30 s.
+        deadline = time.monotonic() + 33
+        while time.monotonic() < deadline:
+            assert write_buffers(local.fileno(), [buffer]) == -errno.EFAULT
+        assert remote.read() == b"x" * 7
+
+
 @pytest.mark.parametrize("extend_file", [lambda descriptor: os.write(descriptor, b"b" * 1000),
                                          lambda descriptor: os.copy_file_range(descriptor, descriptor, 1000, 0, 3000)],
                          ids=["write", "copy"])

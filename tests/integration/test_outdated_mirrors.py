@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from harness import wait_until
+from harness import CommandError, wait_until
 
 VOLUMES = ("assets", "legacy")
 
@@ -103,3 +103,33 @@ def test_publisher_that_cannot_read_a_volume_keeps_its_channel(clusters):
     primary.run("release", "publish", "nightly", *VOLUMES)
     switch_clusters(primary, standby)
     assert list_grants(standby) == list_grants(primary)
+
+
+@pytest.mark.xfail(reason="operator7-3: the cluster's own last release makes the grant fail", raises=AssertionError)
+def test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_source(clusters):
+    primary, standby = clusters
+    primary.run("release", "publish", "nightly", *VOLUMES)
+    switch_clusters(primary, standby)
+    standby.run("release", "publish", "nightly", "assets", "--drop", "legacy")
+    standby.run("access", "grant", "pipeline", "--volume", "assets")
+    standby.run("access", "grant", "pipeline", "--channel", "nightly", "--publish")
+    standby.run("release", "publish", "nightly", *VOLUMES)
+    try:
+        switch_clusters(standby, primary)
+    except CommandError as error:
+        if "--publish would not work" not in str(error):
+            raise
+    assert list_grants(primary) == list_grants(standby)
+
+
+@pytest.mark.xfail(reason="mirror-1: promote cannot tell a copy from the mirror's own snapshot", raises=AssertionError)
+def test_snapshot_of_another_mirror_is_not_published_as_a_release(clusters):
+    primary, standby = clusters
+    primary.run("mirror", *VOLUMES, "--to", standby.config)
+    primary.run("import", primary.config, "assets:settings")
+    name = f"release-nightly-v{primary.run_json('snapshot', 'create', 'assets', 'approved')['version']}"
+    primary.run("release", "publish", "nightly", "assets@approved", "legacy")
+    standby.run("snapshot", "create", "assets", name)
+    primary.run("mirror", *VOLUMES, "--to", standby.config)
+    commands = standby.run_json("volume", "promote", "legacy")["recovery_commands"]
+    assert commands[0].startswith(f"# This cluster lacks assets@{name}")

@@ -1,4 +1,6 @@
 // Replicas and sites that an earlier release has left without some records, through the upgrade.
+#include <gtest/gtest-spi.h>
+
 #include "client/verification_watcher.h"
 #include "meta/replica_comparer.h"
 #include "rpc/schema/cache_group.h"
@@ -85,6 +87,8 @@ class DamagedMapTest : public ScenarioTest {
     EXPECT_THAT(ReadReleasedFile(AddHostOfFirstSite(), release, file_), IsOkAndHolds(1));
   }
 
+  void ExpectDiscardAfterFailedPolls(bool restarts_site);
+
   SimulatedClient* client_ = nullptr;
   InodeId file_;
 };
@@ -167,7 +171,18 @@ TEST_F(DamagedMapTest, SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo)
   }
 }
 
-TEST_F(DamagedMapTest, HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison) {
+// Expected failure, site-1: only sites refuse an inode that lacks records.
+TEST_F(DamagedMapTest, GatewayRefusesADamagedFileIfEveryReplicaIsDamaged) {
+  StartWithFile(kFeatureVersion3);
+  DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  Upgrade();
+  cluster_->RunFor(30s);
+  CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
+  const Result<uint64_t> write_id = Read(MountVolume(), file_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(write_id, testing::Not(IsOkAndHolds(0))), "write_id");
+}
+
+void DamagedMapTest::ExpectDiscardAfterFailedPolls(bool restarts_site) {
   StartWithFile(kFeatureVersion3, /*site_count=*/1);
   const ReleaseNumber release = *cluster_->Publish(kVolumeName);
   // The comparison waits for this replica, which must stop between the upgrade's commit and its later reply.
@@ -195,12 +210,26 @@ TEST_F(DamagedMapTest, HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComp
   ExpectFileAtFirstSite(release);  // Stands for a read of `host` between two of its polls.
   cluster_->StartNode(stopped_node);
   cluster_->RunFor(1min);
+  if (restarts_site) CutPowerAndRestart({"site-0"});
   SetLinksBlocked("client-1", NodeKind::kSite, false);
   cluster_->RunFor(30s);
+  if (restarts_site) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 1), "discard_count");
+    return;
+  }
   EXPECT_EQ(discard_count, 1);
   start_watcher(AddHostOfFirstSite());
   cluster_->RunFor(30s);
   EXPECT_EQ(discard_count, 1);
+}
+
+TEST_F(DamagedMapTest, HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison) {
+  ExpectDiscardAfterFailedPolls(/*restarts_site=*/false);
+}
+
+// Expected failure, site-2: a restart makes a site forget when it last answered from unverified maps.
+TEST_F(DamagedMapTest, HostDiscardsItsCachesIfItsSiteRestartsBeforeItsFirstSuccessfulPoll) {
+  ExpectDiscardAfterFailedPolls(/*restarts_site=*/true);
 }
 
 TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {

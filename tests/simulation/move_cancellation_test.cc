@@ -1,4 +1,6 @@
 // A cancelled move ends on both the source and the catalog, and never resumes.
+#include <gtest/gtest-spi.h>
+
 #include "rpc/schema/move_space.h"
 #include "rpc/schema/volume_move.h"
 #include "rpc/schema/volume_space.h"
@@ -88,6 +90,58 @@ TEST_P(MoveCancellationTest, CancellationAtAnyStepLeavesTheVolumeOnOneShard) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MoveCancellationTest, testing::Range<uint64_t>(1, 13));
+
+class InterruptedMoveTest : public MoveCancellationTest {
+ protected:
+  void StartMove(GroupId target) {
+    ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = kVolumeName, .target = target})), IsOk());
+  }
+  // Returns the time until the volume is on `target`.
+  Duration WaitForMove(GroupId target) {
+    const TimePoint start_time = cluster_->runtime().Now();
+    EXPECT_TRUE(cluster_->WaitUntil([&] { return FindShard() == target; }));
+    return cluster_->runtime().Now() - start_time;
+  }
+};
+
+// Expected failure, core7-4: the source cannot know that the target has served no write since the cutover.
+TEST_F(InterruptedMoveTest, MoveCanBeCancelledIfItsTargetIsLostDuringTheCutover) {
+  StartCluster({.cell_count = 2});
+  const InodeId file = CreateWrittenFile(MountVolume(), "frame");
+  const GroupId source = cluster_->shard_ids().front();
+  const GroupId target = cluster_->shard_ids().back();
+  if (FindShard() != source) StartMove(source);
+  WaitForMove(source);
+  StartMove(target);
+  while (!Run(cluster_->CallShard(ListVolumeSpaceRequest{target}))->contains(volume_.id)) cluster_->RunFor(100us);
+  for (const char* name : {"meta-3", "meta-4", "meta-5"}) GetHost(name).CutPower();
+  ASSERT_EQ(FindShard(), source);
+  StartMove(source);
+  cluster_->RunFor(1min);
+  const Status status = Run(cluster_->CallShard(ListVolumeObjectsRequest{source, volume_.id})).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, IsOk()), "status");
+  for (const char* name : {"meta-3", "meta-4", "meta-5"}) cluster_->StartNode(name);
+  WaitForMove(target);
+  EXPECT_THAT(Read(MountVolume(), file), IsOkAndHolds(1));
+}
+
+// Expected failure, move-restart: only the source's leader knows how far the copy has come.
+TEST_F(InterruptedMoveTest, MoveContinuesItsCopyUnderANewLeader) {
+  StartCluster({.configure = [](NodeConfig& config) { config.meta.shard_state.page_record_count = 2; }});
+  SimulatedClient& client = MountVolume();
+  for (int index = 0; index < 200; ++index) CreateWrittenFile(client, std::to_string(index));
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) GetHost(name).SetDiskLatency(50ms);
+  const GroupId source = volume_.group == GroupId(2) ? GroupId(3) : GroupId(2);
+  StartMove(source);
+  const Duration full_duration = WaitForMove(source);
+  ASSERT_GT(full_duration, 10s);
+  StartMove(volume_.group);
+  cluster_->RunFor(full_duration * 3 / 4);
+  ASSERT_EQ(FindShard(), source);
+  ASSERT_THAT(Run(cluster_->StopNode(cluster_->FindLeader(source))), IsOk());
+  const Duration remaining_duration = WaitForMove(volume_.group);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(remaining_duration, full_duration * 3 / 4), "remaining_duration");
+}
 
 }  // namespace
 }  // namespace rowan
