@@ -68,6 +68,9 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_io_submit:
     case SYS_io_uring_enter:
       return {.is_submission = true};
+    case SYS_fcntl:
+      if (static_cast<uint32_t>(arguments[1]) != F_SETLKW) return {};
+      return {.lock_descriptor = static_cast<uint32_t>(arguments[0])};
 #ifdef __x86_64__
     case SYS_open:
       return {CallKind::kOpen, static_cast<int>(arguments[1])};

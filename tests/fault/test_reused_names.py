@@ -1,6 +1,7 @@
 """Under `mount --all`, a name leads to its current volume or to an error, also if a server has missed its reuse."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import subprocess
@@ -13,6 +14,7 @@ from harness import wait_until
 from harness.preloads import OLD_KERNEL_SOURCE
 
 CATALOG_NODES = ("meta-0", "meta-1", "meta-2")
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_UID = 0x1000, 0x4000, 0x8
 
 
 @pytest.fixture
@@ -198,3 +200,29 @@ def test_descriptor_of_another_thread_does_not_reach_the_old_volume_after_its_ne
     with pytest.raises(OSError):
         os.mkdir("new", dir_fd=directory)
     assert os.listdir(root / "archive") == ["frame"]
+
+
+def read_cached_owner(descriptor):
+    """Returns the owner by which the kernel checks `fchmod`, without a request to the mount."""
+    status = (ctypes.c_uint32 * 64)()
+    assert ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID, status) == 0
+    return status[5]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_open_root_follows_another_hosts_chown_after_its_former_name_was_reused(cluster, request):
+    root = mount_all_volumes(cluster, 4)
+    (root / "shots/frame").write_text("old")
+    cluster.kill_nodes("gateway-0")
+    cluster.run("volume", "delete", "shots", "--force")
+    cluster.run("volume", "restore", "shots", "archive")
+    cluster.run("volume", "create", "shots")
+    time.sleep(1.25)  # The kernel caches the name for 1 s.
+    os.close(os.open(root / "shots", os.O_PATH | os.O_DIRECTORY))
+    cluster.start_node("gateway-0")
+    wait_until(lambda: is_read_successful(root / "archive/frame"), "the new name works")
+    remote_root = cluster.mount("archive").path
+    directory = os.open(root / "archive", os.O_DIRECTORY)
+    request.addfinalizer(lambda: os.close(directory))
+    os.chown(remote_root, 1234, 1234)
+    wait_until(lambda: read_cached_owner(directory) == 1234, "the kernel has the new owner", 30)

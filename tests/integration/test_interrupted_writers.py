@@ -208,6 +208,25 @@ def test_killed_script_marks_the_existing_file_that_its_children_have_changed(as
     check_causes(assets_cluster, {"/appended": "writer-killed", "/overwritten": "writer-killed"})
 
 
+def test_killed_script_marks_a_file_whose_creation_another_host_has_won(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--gateways", 2, "--stores", 3)
+    cluster.run("volume", "create", "assets")
+    path, remote_path = (cluster.mount("assets", "--gateway", f"gateway-{index}", "--no-failover").path / "log"
+                         for index in range(2))
+    with subprocess.Popen(["bash", "-c", "read; { /bin/echo header; kill -KILL $$; } >> $0", path],
+                          stdin=subprocess.PIPE) as script:
+        # A lease answers the script's lookup, so only its creation waits for the gateway.
+        acquire_leases(path.exists)
+        cluster.pause_node("gateway-0")
+        try:
+            script.stdin.close()
+            wait_until_blocked(script)
+            os.mknod(remote_path)
+        finally:
+            cluster.resume_node("gateway-0")
+    check_causes(cluster, {"/log": "writer-killed"})
+
+
 def test_killed_child_marks_a_file_that_stays_empty(assets_cluster):
     root = assets_cluster.mount("assets").path
     (root / "truncated").write_text("old")

@@ -58,6 +58,7 @@ class SimulatedCallers final : public CallerInspector {
   pid_t FindProcess(pid_t id) override { return id; }
   uint64_t CountSignals() override { return 0; }
   HandledSignals FindHandledSignals(pid_t) override { return {}; }
+  Task<bool> IsLockDescriptorClosed(pid_t) override { co_return false; }
   bool IsUnmountCommand(pid_t) override { return false; }
   bool IsSambaServer(pid_t) override { return false; }
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }

@@ -91,6 +91,8 @@ class CallerInspector {
   // The call in progress.
   virtual Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) = 0;
   virtual Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) = 0;
+  // True only if the call is certain to be an F_SETLKW whose descriptor has been closed.
+  virtual Task<bool> IsLockDescriptorClosed(pid_t thread_id) = 0;
   // As ReadWriteCallCount, ReadCallLayout and ReadLaterParts.
   virtual Task<std::optional<uint64_t>> CountWriteCalls(pid_t thread_id) = 0;
   virtual Task<CallLayout> FindReadLayout(pid_t thread_id, size_t request_page_count) = 0;

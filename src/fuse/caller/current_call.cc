@@ -1,9 +1,11 @@
 // What a thread that waits for a FUSE reply is doing: its system call, and the kernel functions on its stack. Only root
 // can read a stack, and the names of its functions vary between kernels.
+#include <sys/stat.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstring>
 
 #include "fuse/caller/proc_inspector.h"
@@ -116,6 +118,15 @@ Task<SystemCall> ProcInspector::FindSystemCall(pid_t thread_id, WaitingRequest r
     co_return co_await InspectDuringPathWalk(runtime_, thread_id, ReadSystemCall);
   }
   co_return co_await CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadSystemCall(thread_id); });
+}
+
+Task<bool> ProcInspector::IsLockDescriptorClosed(pid_t thread_id) {
+  return CallOnWorker(runtime_, kInspectionTimeout, [thread_id] {
+    const std::optional<uint32_t> descriptor = ReadSystemCall(thread_id).lock_descriptor;
+    struct stat link_status{};
+    return descriptor && lstat(fmt::format("/proc/{}/fd/{}", thread_id, *descriptor).c_str(), &link_status) != 0 &&
+           errno == ENOENT;
+  });
 }
 
 // The count needs the same lock as the call. On a worker it could time out, and the thread's next write would be split.

@@ -29,6 +29,7 @@ class ProcInspector final : public CallerInspector {
 
   Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) override;
   Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) override;
+  Task<bool> IsLockDescriptorClosed(pid_t thread_id) override;
   Task<std::optional<uint64_t>> CountWriteCalls(pid_t thread_id) override;
   Task<CallLayout> FindReadLayout(pid_t thread_id, size_t request_page_count) override;
   Task<std::optional<Buffer>> FindLaterParts(CallPart write, bool may_be_continuation,

@@ -203,9 +203,10 @@ Task<std::optional<InodeStatus>> DeviceConnection::RefreshInode(uint64_t node, s
   ++refresh_count_;
   const absl::Cleanup finish = [this] { --refresh_count_; };
   const auto status = std::make_shared<std::optional<InodeStatus>>();
-  co_await runtime_.RunBlocking([status, link, probe = MakeProbe(node)] {
-    RunWithPrivateDescriptors(-1, [&] { *status = probe.Refresh(link); });
-  });
+  InodeProbe probe = MakeProbe(node);
+  probe.generation = GetNodeGeneration(node);
+  co_await runtime_.RunBlocking(
+      [status, link, probe] { RunWithPrivateDescriptors(-1, [&] { *status = probe.Refresh(link); }); });
   co_return *status;
 }
 

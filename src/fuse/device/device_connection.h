@@ -62,9 +62,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Task<> DropContent(uint64_t node, ByteRange range);
   Task<> SavePagesDuringDrop(uint64_t node);
   Task<> SaveAllPages();
-  InodeProbe MakeProbe(uint64_t node) const {
-    return {options().mount_point, supervisor_.mount().device_number, node, removed_directories().GetGeneration(node)};
-  }
+  InodeProbe MakeProbe(uint64_t node) const { return {options().mount_point, supervisor_.mount().device_number, node}; }
 
   // Requests and replies: device_requests.cc.
   void StartReceiving();

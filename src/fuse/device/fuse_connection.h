@@ -37,6 +37,8 @@ class MountedFileSystem {
   }
   // Null if the requests for `node` make no mutations.
   virtual MutationJournal* FindMutationJournal(fuse_ino_t /*node*/) { return nullptr; }
+  // The generation in the LOOKUP replies for `node`, to which RemovedDirectories adds its own.
+  virtual uint32_t GetNodeGeneration(fuse_ino_t /*node*/) { return 0; }
   // Saves what a successor cannot inherit. The process exits afterwards.
   virtual Task<> PrepareHandover() { co_return; }
 };
@@ -116,7 +118,10 @@ class FuseConnection : public Kernel {
   // False only if the kernel is certain to have no inode of `node`.
   virtual bool IsNodeCached(uint64_t /*node*/) { return true; }
 
-  const RemovedDirectories& removed_directories() const { return removed_directories_; }
+  // The generation that the kernel has for `node`, which a file handle must repeat.
+  uint32_t GetNodeGeneration(uint64_t node) const {
+    return file_system_->GetNodeGeneration(node) + removed_directories_.GetGeneration(node);
+  }
   const absl::flat_hash_map<uint64_t, Request>& requests() const { return requests_; }
   const std::shared_ptr<fuse_session>& library() const { return library_; }
   TaskGroup& handlers() { return handlers_; }

@@ -11,7 +11,12 @@ constexpr uint64_t kMinFullPartBytes = kMiB;
 
 }  // namespace
 
-AppendParts::AppendParts() : last_parts_(kMaxWriterCount) {}
+AppendParts::AppendParts(CallerInspector& inspector) : inspector_(inspector), last_parts_(kMaxWriterCount) {}
+
+Task<bool> AppendParts::IsSynchronousCall(CallPart part) {
+  const SystemCall call = co_await inspector_.FindSystemCall(part.thread_id, WaitingRequest::kTransfer);
+  co_return call.kind == CallKind::kWrite&& call.offset.value_or(part.range.offset) == part.range.offset;
+}
 
 Task<Status> AppendParts::RunWrite(CallPart part, bool may_be_at_end, Task<Status> handler) {
   const std::pair key(part.thread_id, part.handle);
@@ -32,7 +37,11 @@ Task<Status> AppendParts::RunWrite(CallPart part, bool may_be_at_end, Task<Statu
     overwrite_request_ids_.erase(request_id);
     if (is_refused) is_refused->Set(status.code == ErrorCode::kInterrupted);
   };
+  bool follows_refused_part = false;
   if (is_previous_refused && co_await is_previous_refused->Get()) {
+    follows_refused_part = !co_await IsSynchronousCall(part);
+  }
+  if (follows_refused_part) {
     status = MakeError(ErrorCode::kInterrupted);
   } else {
     status = co_await handler;

@@ -7,14 +7,14 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/lru_cache.h"
-#include "fuse/caller/call_layout.h"
+#include "fuse/caller/caller_inspector.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 
 class AppendParts {
  public:
-  AppendParts();
+  explicit AppendParts(CallerInspector& inspector);
 
   // Runs the `handler` of each direct WRITE, from its arrival on. `may_be_at_end` says whether it may have the offset
   // of an append then.
@@ -28,6 +28,10 @@ class AppendParts {
     Future<bool> is_refused;
   };
 
+  // Whether `part` is certain to begin a synchronous call, and so to be no part of an earlier one.
+  Task<bool> IsSynchronousCall(CallPart part);
+
+  CallerInspector& inspector_;
   // By thread and handle, the last write, if it may be a part of an append with further parts.
   LruCache<std::pair<pid_t, uint64_t>, Part> last_parts_;
   absl::flat_hash_set<uint64_t> overwrite_request_ids_;

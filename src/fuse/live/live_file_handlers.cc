@@ -187,6 +187,7 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
   }
   kernel_permissions_.RecordReply(file, open_files_.contains(file.inode));
   PendingHandle handle(*this, file.inode, flags);
+  if (caller.thread_id() != 0) handle.file().RecordOpener(handle.id(), inspector().FindProcess(caller.thread_id()));
   if (needs_truncation) pending_truncations_.Add(caller.thread_id(), file.inode, handle.id());
   co_return co_await handle.Reply(request, file, flags, /*has_entry=*/true);
 }
@@ -276,6 +277,7 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
       co_await hidden_writers_.RecordClose(request, open_file->inode(), file.lock_owner)) {
     open_file->RecordFailure(UnfinishedCause::kWriterKilled);
   }
+  co_await lock_waiters_.RecordClose(inspector(), file.fh, file.lock_owner);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
   if (!open_file->IsWritable(file.fh)) co_return ReplySuccess(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
@@ -390,12 +392,15 @@ Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_
 Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
                                          bool waits) {
   const auto open_file = FindOpenFile(node);
+  const auto waiter = std::make_shared<LockWaiters::Waiter>(waits ? fuse_req_ctx(request)->pid : 0, lock.owner);
+  const auto registration = lock_waiters_.AddWaiter(handle, waiter);
   // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
   // holder's changes are in the mapping once a lock is granted.
   if (lock.type != LockType::kExclusive && open_file->is_page_cached()) {
     co_await InvalidatePages(node);
   }
   while (true) {
+    if (waiter->is_descriptor_closed && lock.type != LockType::kUnlocked) co_return ReplyError(request, EBADF);
     const Status status = co_await open_file->SetLock(lock, handle);
     if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
       co_await InvalidatePages(node);

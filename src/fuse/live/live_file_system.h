@@ -12,6 +12,7 @@
 #include "fuse/live/hidden_writers.h"
 #include "fuse/live/kernel_cache.h"
 #include "fuse/live/live_mount.h"
+#include "fuse/live/lock_waiters.h"
 #include "fuse/live/moved_directories.h"
 #include "fuse/live/node_map.h"
 #include "fuse/live/open_file.h"
@@ -187,7 +188,8 @@ class LiveFileSystem final : public FileSystem {
   PermissionChecker permissions_;
   AttributeResolver resolver_;
   PrivilegeRemover privileges_;
-  AppendParts append_parts_;
+  AppendParts append_parts_{inspector()};
+  LockWaiters lock_waiters_;
   std::optional<SplitReads> split_reads_;
   std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;

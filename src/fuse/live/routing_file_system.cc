@@ -189,6 +189,11 @@ MutationJournal* RoutingFileSystem::FindMutationJournal(fuse_ino_t node) {
   return volume != nullptr && volume->attachment.client ? &volume->attachment.client->mutation_journal() : nullptr;
 }
 
+uint32_t RoutingFileSystem::GetNodeGeneration(fuse_ino_t node) {
+  const VolumeTable::Volume* const volume = FindVolume(node);
+  return volume != nullptr && node == volume->GetNodeMap().GetNode(kRootInode) ? volume->state.root_generation : 0;
+}
+
 FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use) {
   VolumeTable::Volume* const volume = FindVolume(node);
   if (volume != nullptr && use != Use::kHandleChange && volume_list_.TakeFailedLookup(request, volume->state.id)) {

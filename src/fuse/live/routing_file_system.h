@@ -18,6 +18,7 @@ class RoutingFileSystem final : public MountedFileSystem {
 
   fuse_lowlevel_ops GetOperations() const override;
   MutationJournal* FindMutationJournal(fuse_ino_t node) override;
+  uint32_t GetNodeGeneration(fuse_ino_t node) override;
   Task<> PrepareHandover() override { return volumes_.PrepareHandover(); }
 
   VolumeTable& volumes() { return volumes_; }
