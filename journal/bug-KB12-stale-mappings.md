@@ -30,5 +30,16 @@ rounds then returned 0, against none of the 40 before the target was mapped.
 Still open: a load from a present page sends no request and pages have no expiry, so a stopped or cut-off mount stays stale. The
 expected failure is in `test_mount_kernel_limits.py`.
 
+The loss of a store to appended bytes needs a cached last page with padding. An attempt raised the kernel's size before the drop of
+such a page, so that its write-back would include the store. With `--no-leases`, it saved 10 of 10 stores if a poll came before
+the `msync`, against none. But it saved none if `msync` followed at once, and 1,526 of 845,740 `sendfile` calls beside another
+host's appends then returned the padding as zeros, against none of 114,518. It was undone. In Linux 6.12's source:
+
+- `fuse_page_mkwrite` sends no request, so the mount cannot act between the store and its write-back.
+- `fuse_send_writepage` crops the write to the kernel's size, and `fuse_retrieve` crops a read of the page likewise.
+- So only a larger size saves the store. That size also shows the padding to every splice, which sends no request for a cached page.
+
+Its expected failure is `test_store_to_an_append_that_a_cached_page_lacks_is_saved`.
+
 Tests: `test_mapping_has_a_write_that_has_returned_on_another_host` and `test_mapping_follows_another_host_beside_a_local_writer`
 in `test_mount_kernel_state.py`.

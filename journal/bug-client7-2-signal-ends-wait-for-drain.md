@@ -6,5 +6,6 @@
   policy of a query.
 - **Fix:** the wait has the policy of a mutation, and nothing else ends it.
 - **Limit:** if a repeated path walk fails, the thread's next deferred call waits with the lock. Forgetting the repetition after a
-  timeout would give a slow walk a second ESTALE.
+  timeout would give a slow walk a second ESTALE, and the kernel does not report the end of a walk. The expected failure is
+  `test_directory_stays_readable_after_an_earlier_call_of_the_waiting_thread_has_failed`.
 - **Test:** `test_routine_signals_neither_end_a_waiting_call_nor_block_its_directory`.

@@ -12,3 +12,7 @@
   if its INTERRUPT is late and a new process writes with the same lock owner within 1 s, or the mount restarts then.
 - **Test:** the tests `..._outside_the_pid_namespace...` in `tests/integration/test_interrupted_writers.py`. The open
   case is an expected failure there.
+- **No fix is possible** for that case, by Linux 6.12's source. Both a kill and a handled signal give WRITE, FLUSH, INTERRUPT and
+  RELEASE. `fuse_flush` sends only the handle and the lock owner, `fuse_force_creds` sets the process id to 0, and the INTERRUPT has
+  only the request's id. FLUSH is forced, so `request_wait_answer` waits for its reply in both cases, and the reply's result tells
+  nothing. Only the delay of the INTERRUPT differs, and a dying thread that is preempted has any delay.

@@ -18,3 +18,8 @@
 - **Test:** `test_jobs_that_end_their_helpers_leave_no_mark` and the three tests after it in
   `tests/integration/test_interrupted_writers.py`. `test_failing_job_with_a_signal_handler_is_marked_only_after_a_signal`.
 - **Expected failure:** `test_job_that_kills_a_helper_leaves_no_mark_on_its_empty_output`.
+- **No fix is possible** for the empty output. In `sh -c 'child & kill -KILL $!; wait' > file`, a helper and a renderer that has not
+  written yet make the same system calls until the kill, so no observer can tell them apart.
+  `test_killed_child_marks_a_file_that_stays_empty` requires the mark for the latter. The same holds for a program that closes its
+  file after a handled SIGTERM: whether it had more to write shows in no call. Without the trace, the kernel keeps no record of a
+  signal whose handler has run, so a failure with a handler cannot be told from one after a signal.

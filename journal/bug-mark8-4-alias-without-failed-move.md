@@ -10,7 +10,8 @@
 - **Second cause:** these rules still left EIO in 32 of 5,220 calls of hidden callers in a model test. All aliases of a directory had
   one node id, and the kernel fails an inode whose id returns with another generation. Now each generation has the next of 1,024 ids.
 - **Cost:** after a return to an earlier release without a remount, a directory that is held as such an alias must be opened again.
-- **Limit:** an inode id of 2^34 or more leaves no bits for that number, so its aliases still share one node id.
+- **Limit:** an inode id of 2^34 or more leaves no bits for that number, so its aliases still share one node id. The expected
+  failure is `NodeMapTest.SuccessiveAliasesOfALargeInodeIdHaveDifferentNodeIds`.
 - **Open:** `getcwd` fails in an alias once a lookup has replaced its entry. Keeping the alias would leave the usual node, and the
   mounts and working directories below it, at the old path. The expected failure is
   `test_working_directory_that_was_entered_as_an_alias_keeps_its_path`.

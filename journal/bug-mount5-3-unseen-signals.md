@@ -17,3 +17,4 @@
   `test_earlier_signals_of_other_processes_do_not_hide_that_of_a_writer`, `test_exit_status_decides_after_sigwait_or_a_signalfd`.
 - **Limit:** `signal:signal_generate` runs in the sender, and names the receiving thread only by its id in the host's PID
   namespace. So a mount in another one cannot use it, and a signal for a thread other than the first is missed.
+  Both are part of KB16. The expected failure is `test_exit_status_decides_after_sigwait_for_the_signal_of_a_second_thread`.

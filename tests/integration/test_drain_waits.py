@@ -92,6 +92,32 @@ os._exit(descriptor < 0)"""
     assert finished_listings
 
 
+@pytest.mark.xfail(reason="client7-2: after a repeated path walk has failed, the next call waits with the lock held",
+                   raises=AssertionError, strict=False)
+def test_directory_stays_readable_after_an_earlier_call_of_the_waiting_thread_has_failed(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    (root / "shot").mkdir()
+    # The path leaves the mount after the lookup in which it waits, so the link can go in the meantime.
+    link = root.parent / "link"
+    link.symlink_to(root)
+    with ThreadPoolExecutor(1) as waiter, ThreadPoolExecutor(1) as reader:
+        with open(root / "frame", "wb"):
+            publisher = start_long_drain(assets_cluster)
+            call = waiter.submit(CALLS["creation"], root / "shot/../../link")
+            time.sleep(1)
+            link.unlink()
+        publisher.wait(60)
+        call.exception(60)
+        with open(root / "frame", "wb"):
+            publisher = start_long_drain(assets_cluster)
+            call = waiter.submit(CALLS["creation"], root)
+            time.sleep(1)
+            finished_listings, _ = wait([reader.submit(os.listdir, root)], timeout=3)
+        publisher.wait(60)
+        call.result(60)
+    assert finished_listings
+
+
 @requires_root
 def test_creation_below_a_moved_directory_waits_beside_a_deferred_rename(assets_cluster):
     root, other_root = (assets_cluster.mount("assets").path for _ in range(2))

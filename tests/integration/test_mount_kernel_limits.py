@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 
 from mount_support import MIB, requires_root, run, run_concurrently
-from test_mount_page_cache import append_bytes
+from test_mount_kernel_state import LIBC, MS_SYNC, map_beyond_end
+from test_mount_page_cache import PAGE, append_bytes
 from test_mount_split_calls import (IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform,
                                     mount_with_page_limit, write_up_to_size_limit)
 
@@ -37,6 +38,20 @@ def test_mapping_of_a_stopped_mount_is_not_stale(shots_cluster):
             os.kill(local.get_pid(), signal.SIGCONT)
             del address
     assert content == b"new"
+
+
+@pytest.mark.xfail(reason="KB12: the kernel crops the write-back of a page to its outdated size", raises=AssertionError,
+                   strict=False)
+def test_store_to_an_append_that_a_cached_page_lacks_is_saved(shots_cluster):
+    local_path, remote_path = (shots_cluster.mount("shots", "--no-leases").path / "file" for _ in range(2))
+    for _ in range(3):  # A poll may precede the store.
+        remote_path.write_bytes(b"a" * 100)
+        with open(local_path, "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:
+            mapping[0] = b"s"
+            append_bytes(remote_path, b"b" * 1000)
+            mapping[500:505] = b"store"
+            assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
+        assert remote_path.read_bytes()[500:505] == b"store"
 
 
 @pytest.mark.xfail(reason="KB23: no request announces that a write-only descriptor will append",

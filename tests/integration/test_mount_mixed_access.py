@@ -239,6 +239,29 @@ def test_another_hosts_write_reaches_a_dirty_mapping_before_it_returns(shots_clu
     assert min(durations) < 0.5, "each write has waited for the timeout of a refresh"
 
 
+def test_buffered_appends_to_a_file_that_has_been_mapped_send_no_notifications(shots_cluster):
+    mount = shots_cluster.mount("shots", "--write-back")
+    append_count = 1000
+
+    def count_write_calls():
+        return int(Path(f"/proc/{mount.get_pid()}/io").read_text().partition("syscw:")[2].split()[0])
+
+    def count_write_calls_of_appends(name, is_mapped):
+        with open(mount.path / name, "w+b", 0) as file:
+            file.write(b"a" * 5000)
+            if is_mapped:
+                with mmap.mmap(file.fileno(), 0) as mapping:
+                    assert mapping[4999] == ord("a")
+            start_count = count_write_calls()
+            for _ in range(append_count):
+                file.write(b"a" * 333)
+            return count_write_calls() - start_count
+
+    # Raising the kernel's size takes two notifications, each a write to /dev/fuse.
+    counts = [count_write_calls_of_appends(str(is_mapped), is_mapped) for is_mapped in (False, True)]
+    assert counts[1] < counts[0] + append_count, counts
+
+
 def is_store_to_unseen_append_saved(roots, name, run_store):
     (roots[1] / name).write_bytes(b"a" * 100)
     with open(roots[0] / name, "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:

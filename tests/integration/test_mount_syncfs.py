@@ -1,5 +1,6 @@
 """`syncfs` on a write-back mount, and the end of the block mount that it needs."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -15,7 +16,7 @@ import pytest
 
 from harness import wait_until
 from harness.processes import find_pid_file_owner
-from mount_support import expect_errno, run
+from mount_support import expect_errno, run, start_python
 
 INITIAL_MOUNT_NAMESPACE_INODE = 0xEFFFFFF8
 FUSE_DESTROY = 38
@@ -156,3 +157,31 @@ def test_serving_thread_can_drop_the_last_reference_to_its_mount(cluster):
     assert unmount_on_main_thread(mount.get_pid(), mount.path)
     mount.path.rmdir()  # Detaches the copies in other tests' mount namespaces.
     wait_until(lambda: find_pid_file_owner(mount.pid_file) is None, "the server has exited")
+
+
+@pytest.mark.xfail(reason="sync-umount: `umount` needs the superblock's lock, which a waiting `sync` holds",
+                   raises=AssertionError, strict=False)
+def test_umount_does_not_wait_for_a_sync_in_an_outage(cluster):
+    """BLKFLSBUF takes the same lock as `sync`, and also no reference to the mount, but leaves other mounts alone."""
+    mount = cluster.mount("shots", "--write-back", "--io-timeout", 20)
+    device = (Path("/sys/dev/block") / read_mount_column(mount.path, "MAJ:MIN")).resolve().name
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(start_python(
+            "import sys; file = open(sys.argv[1], 'wb', 0); print(flush=True); input(); file.write(b'x'); "
+            "print(flush=True); input()", mount.path / "frame"))
+        writer.stdout.readline()
+        cluster.pause_node("gateway-0")
+        try:
+            writer.stdin.write("\n")
+            writer.stdout.readline()
+            writer.kill()
+            writer.wait(60)
+            sync = stack.enter_context(subprocess.Popen(["blockdev", "--flushbufs", f"/dev/{device}"]))
+            wait_until(lambda: sync.poll() is not None or "request" in Path(f"/proc/{sync.pid}/wchan").read_text(),
+                       "the sync waits for the mount")
+            umount = stack.enter_context(subprocess.Popen(["umount", "--no-canonicalize", mount.path]))
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                umount.wait(3)
+            assert umount.poll() == 0
+        finally:
+            cluster.resume_node("gateway-0")

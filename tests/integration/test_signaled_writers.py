@@ -253,6 +253,16 @@ os.write(descriptor, b'data'); os.kill(os.getpid(), signal.SIGTERM)
                                   "/second": "writer-killed"})
 
 
+@pytest.mark.xfail(reason="KB16: the mount misses a signal for a thread other than the first that `sigwait` takes",
+                   raises=AssertionError, strict=False)
+def test_exit_status_decides_after_sigwait_for_the_signal_of_a_second_thread(assets_cluster):
+    run_writer(assets_cluster.mount("assets").path / "frame", """os.write(descriptor, b'data')
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+thread = threading.Thread(target=signal.sigwait, args=([signal.SIGTERM],)); thread.start()
+signal.pthread_kill(thread.ident, signal.SIGTERM); thread.join(); os.close(descriptor); os._exit(143)""")
+    check_causes(assets_cluster, {"/frame": "writer-killed"})
+
+
 def test_closes_of_a_signaled_writer_do_not_stall_page_faults(assets_cluster):
     root = assets_cluster.mount("assets").path
     (root / "texture").write_bytes(bytes(4 * MIB))
