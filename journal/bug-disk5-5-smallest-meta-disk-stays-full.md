@@ -14,5 +14,4 @@ committed, because they would take the freed space. While space is low, each che
 **Cost.** A follower whose disk another program keeps full loses its outdated store sooner, and needs a whole transfer later. While
 the map does not fit its disk, the transfer is repeated.
 
-**Test.** `test_deletions_free_the_smallest_meta_disk`. It allows 120 s, because the 5 s and a whole transfer can exceed 15 s on a loaded
-machine.
+**Test.** `test_deletions_free_the_smallest_meta_disk`.

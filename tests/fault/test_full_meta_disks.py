@@ -172,7 +172,8 @@ def test_deletions_free_the_smallest_meta_disk(create_limited_cluster):
     create_files(directory, range(1400))
     for index in range(1400):
         (directory / str(index)).unlink()
-    cluster.wait_until_healthy(TIMEOUT)
+    cluster.wait_until_healthy(15)
+    assert any("installed a snapshot" in line for line in cluster.read_logs()["meta-2"])
     cluster.kill_nodes("meta-0")
     create_file(directory, 0)
     verify_files(directory, [0])
