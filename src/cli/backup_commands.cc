@@ -165,8 +165,9 @@ Status RunPromote(const GlobalOptions& options, const VolumeArguments& arguments
   std::vector<std::string> removals;
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
   NewerMirrors newer_mirrors;
-  if (const std::optional<CommandOrigin> origin = ExtractCommandOrigin(commands)) {
-    ROWAN_ASSIGN_OR_RETURN(newer_mirrors, NewerMirrors::Fetch(*admin, *origin));
+  if (status.has_recovery_commands || !commands.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(newer_mirrors,
+                           NewerMirrors::Fetch(*admin, volume.id, ExtractCommandOrigin(commands), mirror.source_time));
   }
   if (status.has_recovery_commands) {
     ROWAN_ASSIGN_OR_RETURN(removals, ListRemovalCommands(*admin, volume, commands, newer_mirrors));

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "cluster/grant_rules.h"
-#include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
 
 namespace rowan {
@@ -12,18 +11,29 @@ namespace {
 
 bool IsPublish(const std::string& command) { return command.starts_with("rowan release publish "); }
 
+bool HasGrantCommand(const std::vector<std::string>& commands, const Grant& grant) {
+  return std::ranges::any_of(ListRecoveredGrants(commands), [&](const Grant& other) {
+    return other.client_name == grant.client_name && other.scope == grant.scope &&
+           other.target_name == grant.target_name;
+  });
+}
+
 }  // namespace
 
-Result<NewerMirrors> NewerMirrors::Fetch(AdminClient& admin, const CommandOrigin& origin) {
+Result<NewerMirrors> NewerMirrors::Fetch(AdminClient& admin, VolumeId promoted_volume,
+                                         const std::optional<CommandOrigin>& origin, WallTime source_time) {
   ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest()));
   NewerMirrors result;
+  result.origin_ = origin;
+  result.source_time_ = source_time;
   std::set<GroupId> silent_shards;
   for (const VolumeOverview& overview : overviews) {
     const VolumeInfo& volume = overview.info;
+    if (volume.id == promoted_volume) continue;
     if (!silent_shards.contains(volume.group)) {
       Result<BackupStatus> status = admin.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
-      if (const auto other = status.ok() ? ExtractCommandOrigin(status->recovery_commands) : std::nullopt;
-          other && other->cluster == origin.cluster && other->read_time > origin.read_time) {
+      if (status.ok() && status->mirror && (status->has_recovery_commands || !status->recovery_commands.empty()) &&
+          result.MayBeNewer(ExtractCommandOrigin(status->recovery_commands), status->mirror->source_time)) {
         result.mirrors_.push_back({volume.name, /*has_answered=*/true, std::move(status->recovery_commands)});
       }
       if (!IsRetryable(status.code())) continue;
@@ -34,14 +44,25 @@ Result<NewerMirrors> NewerMirrors::Fetch(AdminClient& admin, const CommandOrigin
   return result;
 }
 
+// Commands without an origin are of an unknown cluster. An interrupted update advances `source_time` without saving
+// commands, so that time never proves that they are newer than commands with an origin.
+bool NewerMirrors::MayBeNewer(const std::optional<CommandOrigin>& origin, WallTime source_time) const {
+  if (origin && origin_) return origin->cluster == origin_->cluster && origin->read_time > origin_->read_time;
+  return origin || source_time > source_time_;
+}
+
+bool NewerMirrors::DecidesGrant(BackupStatus status, const Grant& grant) const {
+  if (!status.mirror) return false;
+  const std::optional<CommandOrigin> origin = ExtractCommandOrigin(status.recovery_commands);
+  if (!origin || !origin_) return !status.mirror->is_promoted;
+  if (origin->cluster != origin_->cluster) return false;
+  // If an earlier promotion has left `grant` although its commands lack it, it has been given in this cluster.
+  return !status.mirror->is_promoted || origin->read_time > origin_->read_time ||
+         HasGrantCommand(status.recovery_commands, grant);
+}
+
 bool NewerMirrors::HasGrant(const Grant& grant) const {
-  const auto is_same_target = [&](const Grant& other) {
-    return other.client_name == grant.client_name && other.scope == grant.scope &&
-           other.target_name == grant.target_name;
-  };
-  return std::ranges::any_of(mirrors_, [&](const Mirror& mirror) {
-    return std::ranges::any_of(ListRecoveredGrants(mirror.commands), is_same_target);
-  });
+  return std::ranges::any_of(mirrors_, [&](const Mirror& mirror) { return HasGrantCommand(mirror.commands, grant); });
 }
 
 // A mirror has every grant that covers its volume or one of its channels.

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "admin/admin_client.h"
 #include "cluster/recovery_commands.h"
+#include "rpc/schema/backup.h"
 
 namespace rowan {
 
@@ -16,8 +18,13 @@ class NewerMirrors {
   // Tells whether this cluster has the snapshots of a `rowan release publish` command.
   using PublishCheck = std::function<Result<bool>(const std::string&)>;
 
-  // The mirrors, promoted or not, with later commands from the same cluster, and the volumes whose shard is silent.
-  static Result<NewerMirrors> Fetch(AdminClient& admin, const CommandOrigin& origin);
+  // The mirrors, promoted or not, whose commands may be later ones from the same cluster, and the volumes whose shard
+  // is silent. `origin` and `source_time` are those of the promoted volume; an earlier release saves no origin.
+  static Result<NewerMirrors> Fetch(AdminClient& admin, VolumeId promoted_volume,
+                                    const std::optional<CommandOrigin>& origin, WallTime source_time);
+
+  // Whether the promoted volume's commands also decide whether the volume with `status` has `grant`.
+  bool DecidesGrant(BackupStatus status, const Grant& grant) const;
 
   // Whether one of them has a grant for the same client and target.
   bool HasGrant(const Grant& grant) const;
@@ -36,6 +43,10 @@ class NewerMirrors {
     std::string DescribeObjection() const;
   };
 
+  bool MayBeNewer(const std::optional<CommandOrigin>& origin, WallTime source_time) const;
+
+  std::optional<CommandOrigin> origin_;
+  WallTime source_time_{};
   std::vector<Mirror> mirrors_;
 };
 

@@ -21,9 +21,10 @@ std::string FormatGrantTarget(const Grant& grant) {
   return fmt::format("{} --{} '{}'", grant.client_name, GetScopeName(grant.scope), grant.target_name);
 }
 
-// Whether `grant` covers a volume that has never been a mirror, or a channel other than `recovered_channels`.
-Result<bool> CoversLocalTarget(AdminClient& admin, const Grant& grant,
-                               const std::set<std::string>& recovered_channels) {
+// Whether `grant` covers a volume whose grants do not follow the source of `promoted_volume`, or a channel other than
+// `recovered_channels`.
+Result<bool> CoversLocalTarget(AdminClient& admin, const Grant& grant, VolumeId promoted_volume,
+                               const std::set<std::string>& recovered_channels, const NewerMirrors& newer_mirrors) {
   if (grant.scope == GrantScope::kChannel) {
     ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
     return std::ranges::any_of(channels, [&](const ChannelOverview& channel) {
@@ -33,9 +34,9 @@ Result<bool> CoversLocalTarget(AdminClient& admin, const Grant& grant,
   ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest()));
   for (const VolumeOverview& overview : overviews) {
     const VolumeInfo& volume = overview.info;
-    if (!CoversTarget(grant, volume.name)) continue;
+    if (volume.id == promoted_volume || !CoversTarget(grant, volume.name)) continue;
     const Result<BackupStatus> status = admin.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
-    if (!status.ok() || !status->mirror) return true;
+    if (!status.ok() || !newer_mirrors.DecidesGrant(*status, grant)) return true;
   }
   return false;
 }
@@ -54,7 +55,7 @@ Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const std::v
     // Each cluster has its own mirror grants.
     if (applies && !grant.may_mirror && !newer_mirrors.HasGrant(grant) &&
         !HasCommand(recovery_commands, "rowan access grant " + FormatGrantTarget(grant))) {
-      ROWAN_ASSIGN_OR_RETURN(const bool is_shared, CoversLocalTarget(admin, grant, channels));
+      ROWAN_ASSIGN_OR_RETURN(const bool is_shared, CoversLocalTarget(admin, grant, volume.id, channels, newer_mirrors));
       const bool is_overriding = std::ranges::any_of(kept_grants, [&](const Grant& other) {
         return other.client_name == grant.client_name && other.scope == grant.scope &&
                CoversTarget(other, grant.target_name);
