@@ -269,6 +269,12 @@ Status ApplyCommand(ApplyContext& context, const SetReleaseHoldCommand& command)
   ROWAN_RETURN_IF_ERROR(ValidateName("hold", command.hold_name));
   ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {command.channel, command.number}));
   if (command.is_held) {
+    // A deleted channel's releases remain until the last host has left them.
+    if (context.state.topology.HasFeatureVersion(kFeatureVersion4) &&
+        command.number <= context.state.channels.at(command.channel).last_deleted_number) {
+      return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has been retired by the channel's deletion",
+                       command.number, command.channel);
+    }
     if (record->holds.size() >= kMaxHoldsPerRelease) {
       return MakeError(ErrorCode::kTooLarge, "a release has at most {} holds", kMaxHoldsPerRelease);
     }

@@ -60,6 +60,16 @@ def test_rollback_refuses_a_release_of_a_deleted_channel(channel):
     assert (root / "current/assets/version").read_text() == "new"
 
 
+def test_hold_refuses_a_release_of_a_deleted_channel(channel):
+    cluster = channel.cluster
+    with open(channel.mount().path / "current/assets/version"):
+        cluster.run("release", "delete", "assets", "--force", "--yes")
+        assert "retired" in cluster.run("release", "hold", "assets", 1, check=False).stderr
+        channel.publish("new")
+        assert "retired" in cluster.run("release", "hold", "assets", 1, check=False).stderr
+        assert "active" not in [entry["state"] for entry in cluster.run_json("release", "list", "assets")]
+
+
 def test_delete_refuses_mounted_channel_after_catalog_failover(channel):
     cluster = channel.cluster
     root = channel.mount().path
