@@ -8,6 +8,6 @@
 commands.
 
 **Fix.** The commands carry the time at which they were read, by the clock of the host that runs `rowan mirror`. Those that 0.3
-has saved have none, and are not compared.
+has saved have none; see operator9-1.
 
 **Test.** `test_interrupted_update_does_not_make_old_settings_the_newest`.
