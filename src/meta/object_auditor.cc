@@ -97,9 +97,15 @@ Task<Status> ObjectAuditor::InspectSample(std::vector<Inspection>& sample) {
     if (sample.empty()) co_return Status();
   }
   co_return co_await shard_.ReadFresh([&](ShardState& state) {
-    std::erase_if(sample, [&](const Inspection& suspect) {
-      return state.garbage().GetObjectState(suspect.usage.object) != ObjectState::kReferenced;
-    });
+    std::vector<ObjectId> objects;
+    objects.reserve(sample.size());
+    for (const Inspection& suspect : sample) objects.push_back(suspect.usage.object);
+    const std::vector<ObjectState> states = state.garbage().GetObjectStates(objects);
+    std::vector<Inspection> referenced;
+    for (size_t index = 0; index < sample.size(); ++index) {
+      if (states[index] == ObjectState::kReferenced) referenced.push_back(sample[index]);
+    }
+    sample = std::move(referenced);
     return Status();
   });
 }

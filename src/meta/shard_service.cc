@@ -562,10 +562,7 @@ Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const Pe
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
-    std::vector<ObjectState> states;
-    states.reserve(request.objects.size());
-    for (const ObjectId& object : request.objects) states.push_back(state.garbage().GetObjectState(object));
-    return states;
+    return state.garbage().GetObjectStates(request.objects);
   });
 }
 

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from harness import wait_until
 from mount_support import requires_root
 from test_format_fixture import start_archived_cluster
 from test_mirror import export_file, get_error, import_file, list_snapshots, run_mirror
@@ -116,6 +117,29 @@ def test_block_mirror_omits_only_the_lost_range(clusters, is_overwritten):
     # The damaged version has become no snapshot, so nothing refers to the range any more.
     standby.run("gc")
     standby.run("fsck")
+
+
+@pytest.mark.long_running
+def test_promoted_mirror_reports_a_lost_range_only_while_it_can_be_read(clusters):
+    primary, standby = clusters
+    primary.run("volume", "create", "disk", "--block", "1M")
+    import_file(primary, "disk", MARKER.ljust(MIB, b"x"))
+    damage_file(primary, MARKER)
+    get_error(primary, "mirror", "disk", "--to", standby.config)
+    standby.run("volume", "promote", "disk")
+    # This leaves the rest of the range lost.
+    import_file(standby, "disk", b"n" * (MIB // 2))
+    assert "no intact copy" in get_error(standby, "fsck")
+    standby.run("snapshot", "create", "disk", "incomplete")
+    import_file(standby, "disk", b"m" * MIB)
+    assert "no intact copy" in get_error(standby, "fsck")
+    assert "are lost" in standby.run("status", "--check", check=False).stdout
+
+    standby.run("snapshot", "delete", "disk", "incomplete", "--purge")
+    wait_until(lambda: standby.run("fsck", check=False).returncode == 0, "fsck passes")
+    wait_until(lambda: "are lost" not in standby.run("status", "--check", check=False).stdout, "status agrees")
+    standby.run("mirror", "disk", "--to", primary.config, "--resync")
+    assert export_file(primary, "disk") == b"m" * MIB
 
 
 @pytest.mark.long_running

@@ -1,6 +1,7 @@
 #include "volume/backup/mirror_target.h"
 
 #include "rpc/schema/snapshot_names.h"
+#include "volume/backup/lost_ranges.h"
 #include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/revert.h"
 #include "volume/backup/staged_changes.h"
@@ -16,8 +17,6 @@ namespace {
 constexpr size_t kMaxCursorBytes = 256;
 constexpr size_t kMaxLostFiles = 256;
 constexpr size_t kMaxLostRanges = 16384;
-// No shard issues it, so no store ever has an object of it.
-constexpr Generation kLostObjectGeneration{1};
 // A promotion leaves this many inode numbers to the files that the source has created without sending them, so that a
 // later resync repeats none there (I1). A larger gap would soon leave the range that 32-bit programs can use.
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 24;

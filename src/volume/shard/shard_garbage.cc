@@ -1,5 +1,6 @@
 #include "volume/shard/shard_garbage.h"
 
+#include "volume/backup/lost_ranges.h"
 #include "volume/map/reclamation.h"
 #include "volume/shard/live_shard.h"
 
@@ -75,6 +76,20 @@ ObjectState ShardGarbage::GetObjectState(const ObjectId& object) {
       found.ok() ? is_foreign || shard_.lifecycle.IsSealed(object) : is_deleted && shard_.lifecycle.IsIssued(object);
   // A failed read looks like an absent record, and proves nothing.
   return is_dead && shard_.store.status().ok() ? ObjectState::kDead : ObjectState::kUndecided;
+}
+
+std::vector<ObjectState> ShardGarbage::GetObjectStates(const std::vector<ObjectId>& objects) {
+  std::map<VolumeId, std::set<ObjectId>> replaced_placeholders;
+  std::vector<ObjectState> states;
+  states.reserve(objects.size());
+  for (const ObjectId& object : objects) {
+    states.push_back(GetObjectState(object));
+    if (object.generation != kLostObjectGeneration || states.back() != ObjectState::kReferenced) continue;
+    const auto [entry, is_new] = replaced_placeholders.try_emplace(object.volume);
+    if (is_new) entry->second = ListReplacedPlaceholders(**shard_.FindVolume(object.volume));
+    if (entry->second.contains(object)) states.back() = ObjectState::kUndecided;
+  }
+  return states;
 }
 
 Result<std::vector<ObjectUsage>> ShardGarbage::ListObjects(const ListVolumeObjectsRequest& request, size_t max_count) {

@@ -1,0 +1,15 @@
+# operator9-4: `fsck` and `status` reported a lost range that had been overwritten
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Showed as** "1 objects have no intact copy", without a file, in a promoted mirror whose lost range had been overwritten.
+
+**Cause.** The hidden snapshot that a promotion keeps for a failback still referenced the range's placeholder object.
+
+**Fix.** The shard tells both checks to skip a placeholder whose references are all in that snapshot. A copy of the file, another
+snapshot, or a part that has not been overwritten keeps the report.
+
+**Cost.** A check that finds a placeholder reads up to three versions of 4,096 chunks. Placeholders beyond these, which are 1 GiB of
+lost ranges or 4,096 files, are reported until the resync or `mirror --detach` deletes the snapshot.
+
+**Test.** `test_promoted_mirror_reports_a_lost_range_only_while_it_can_be_read`.

@@ -1,0 +1,57 @@
+#include "volume/backup/lost_ranges.h"
+
+#include "rpc/schema/snapshot_names.h"
+#include "volume/operations/snapshots.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kMaxChunkCount = 4096;
+
+std::set<std::pair<InodeId, uint64_t>> ListLostChunks(const Mirror& mirror) {
+  std::set<std::pair<InodeId, uint64_t>> chunks;
+  for (const auto& [inode, range] : mirror.lost_ranges) {
+    if (chunks.size() >= kMaxChunkCount) break;
+    for (uint64_t index = range.offset / kChunkBytes; index * kChunkBytes < range.offset + range.length; ++index) {
+      chunks.emplace(inode, index);
+    }
+  }
+  return chunks;
+}
+
+}  // namespace
+
+std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume) {
+  const std::optional<Mirror>& mirror = volume.header.backup.mirror;
+  if (!mirror || !mirror->is_promoted) return {};
+  const std::optional<NamedSnapshot> base = LoadStored<NamedSnapshot>(
+      volume.store(), std::string(volume.MakeKey(VolumeTable::kSnapshotNames)).append(kPromotionSnapshotName));
+  if (!base) return {};
+  const std::map<Version, uint64_t>& snapshots = volume.header.map.history.snapshots;
+  const auto found = snapshots.find(base->version);
+  if (found == snapshots.end() || found->second > 1) return {};
+  // Only consecutive versions of a chunk share references (chunk_history.h). Version() is the live one.
+  std::vector<Version> neighbors{std::next(found) == snapshots.end() ? Version() : std::next(found)->first};
+  if (found != snapshots.begin()) neighbors.push_back(std::prev(found)->first);
+
+  std::map<ObjectId, uint64_t> unshared_bytes;
+  for (const auto& [inode, index] : ListLostChunks(*mirror)) {
+    const Chunk* const chunk = volume.map.Find<Chunk>(base->version, inode, index);
+    if (chunk == nullptr) continue;
+    for (const ChunkExtent& extent : chunk->extents) {
+      const auto shares_extent = [&](Version neighbor) {
+        const Chunk* const other = volume.map.Find<Chunk>(neighbor, inode, index);
+        return other != nullptr && other->CountSharedBytes(extent) > 0;
+      };
+      if (extent.generation != kLostObjectGeneration || std::ranges::any_of(neighbors, shares_extent)) continue;
+      unshared_bytes[extent.GetSource(volume.map.volume()).object] += extent.length;
+    }
+  }
+  std::set<ObjectId> placeholders;
+  for (const auto& [object, byte_count] : unshared_bytes) {
+    if (volume.map.objects().Load(object)->referenced_bytes == byte_count) placeholders.insert(object);
+  }
+  return placeholders;
+}
+
+}  // namespace rowan::volume
