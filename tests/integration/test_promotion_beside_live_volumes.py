@@ -2,7 +2,10 @@
 
 import pytest
 
-from test_outdated_mirrors import VOLUMES, clusters, list_grants, recover_volumes  # noqa: F401
+import test_outdated_mirrors
+from test_outdated_mirrors import VOLUMES, list_grants, recover_volumes
+
+clusters = test_outdated_mirrors.clusters
 
 
 @pytest.mark.parametrize("is_promoted", [True, False], ids=["promoted", "mirror"])
