@@ -15,5 +15,9 @@
   on a stalled disk. `test_old_meta_disk_loses_no_write_after_a_crash_of_its_gateway` shows it.
   This fix was once withdrawn, because a read of `FourReadersShareTheLinkWithoutStalls` took 8.49 s with it. It had only
   shifted the simulator's random numbers: without the write, 1 of 200 seeds gives the same 8.49 s, and the others at most 7.97 s.
-- **Open:** A power loss of the gateway within 100 ms of the commit. A flush on the gateway before each acknowledgement would
-  close it, and was not built. `test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway` is the expected failure.
+- **Third fix:** A power loss of the gateway within 100 ms still lost the point. Each worker now also flushes its points before
+  the acknowledgement, to two alternating files, so that a torn write loses no earlier point. It costs one flush per batch:
+  on one busy disk the median 4 KiB write took 8.3 to 9.4 ms instead of 6.9 to 7.2 ms. `BufferedWitnessTest` and
+  `test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway` show it.
+- **Open:** After a flush of over 200 ms, or a failed one, the gateway acknowledges without it, because a gateway must serve on
+  a stalled disk. A power loss just then can still lose the point.

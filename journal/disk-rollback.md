@@ -67,7 +67,7 @@ An acknowledged entry can be lost if *all* of these hold: a disk silently lost t
 unreachable for more than 1 s, and no witness that answered has a record at or after it. A witness lacks the record if:
 
 - the commit is from the last second in which the catalog had a leader, or later, and its gateway did not answer, or
-  restarted within the 100 ms before flushing it;
+  crashed while its disk stalled;
 - it was rolled back too;
 - the commit had not happened yet: a paused or isolated leader held the member's acknowledgement from before the rollback,
   and commits with it after the witnesses were asked.

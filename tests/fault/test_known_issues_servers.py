@@ -12,7 +12,6 @@ import pytest
 
 from harness import wait_until
 from test_late_commands import does_killed_grant_apply, requires_nftables
-from test_membership import read_after_a_rollback_and_a_crash_of_the_gateway
 from workload import MIB, get_status, write_files
 
 
@@ -27,12 +26,6 @@ def becomes_true(predicate, timeout):
     with contextlib.suppress(TimeoutError):
         return bool(wait_until(predicate, timeout=timeout))
     return False
-
-
-@pytest.mark.xfail(reason="KB3: a gateway flushes its witness record only every 50 ms", raises=AssertionError,
-                   strict=False)
-def test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway(create_cluster):
-    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache=True) in (None, b"new")
 
 
 @pytest.mark.xfail(reason="KB30: without the catalog, a server cannot tell a stranger from a new node",

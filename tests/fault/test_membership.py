@@ -172,6 +172,9 @@ def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_
         record.write_bytes(content)
     if loses_page_cache:
         shutil.rmtree(gateway_data / "buffered-witness")
+    else:
+        # As if every flush had stalled.
+        shutil.rmtree(gateway_data / "flushed-witness")
     if loses_disk:
         cluster.wipe_node("gateway-0")
     roll_back()
@@ -182,6 +185,10 @@ def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_
 
 def test_old_meta_disk_loses_no_write_after_a_crash_of_its_gateway(create_cluster):
     assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache=False) is None
+
+
+def test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway(create_cluster):
+    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache=True) is None
 
 
 @pytest.mark.xfail(reason="operator7-7: a gateway with an empty disk answers as a witness", raises=AssertionError,
