@@ -96,17 +96,22 @@ void SessionKeeper::StartTasks(bool is_resumed) {
   if (!volume_.is_block && !reader_.view().snapshot) tasks_.Spawn(WatchRootSquash());
 }
 
-// It never lifts a squash, because a gateway of an earlier release reports none. It bypasses the pool, so that its
-// failure causes no failover.
+// A gateway without contact with the catalog may have an old grant. So its squash lasts only until a gateway with
+// contact denies it. No other squash is lifted, because a gateway of an earlier release reports none; such a gateway
+// cannot run at the feature version that sets `is_name_uncacheable`.
+// It bypasses the pool, so that its failure causes no failover.
 Task<> SessionKeeper::WatchRootSquash() {
-  while (!volume_.is_root_squashed) {
+  for (bool is_squash_confirmed = volume_.is_root_squashed; !is_squash_confirmed;) {
     co_await pool_.runtime().Sleep(kRootSquashCheckInterval);
     const Address address = pool_.current_address();
     const Result<VolumeInfo> current =
         co_await pool_.rpc_client().Call(address, DescribeVolumeRequest{volume_.id}, kRootSquashCheckInterval);
-    if (!current.ok() || !current->is_root_squashed) continue;
-    LogInfo("the grant for volume {:?} now squashes root", volume_.name);
-    volume_.is_root_squashed = true;
+    if (!current.ok()) continue;
+    const bool is_grant_current = !current->is_name_uncacheable;
+    is_squash_confirmed = current->is_root_squashed && is_grant_current;
+    const bool is_squashed = current->is_root_squashed || (volume_.is_root_squashed && !is_grant_current);
+    if (std::exchange(volume_.is_root_squashed, is_squashed) == is_squashed) continue;
+    LogInfo("the grant for volume {:?} {} squashes root", volume_.name, is_squashed ? "now" : "no longer");
     RetainState();
   }
 }

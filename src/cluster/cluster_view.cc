@@ -242,8 +242,9 @@ Task<Result<VolumeInfo>> ClusterView::State::FindVolumeInMainView(VolumeId id) {
 
 // A host may fail over to this gateway while the catalog is down.
 Task<> ClusterView::State::RunVolumeListings() {
+  while (!is_topology_confirmed) co_await topology_changed.Wait();
   CommitPoint listed_point;
-  for (Duration delay = kMinVolumeListingInterval;;) {
+  for (Duration delay{};;) {
     co_await runtime.Sleep(std::exchange(delay, kMinVolumeListingInterval));
     const CommitPoint commit_point = catalog_commit_point;
     if (commit_point == listed_point || runtime.Now() >= topology_expiry_time) continue;

@@ -17,6 +17,12 @@ struct GatewayServer::State {
     // The grant is checked first, so that a refusal does not reveal whether the volume exists.
     ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, request.name, Access::kRead));
     ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await context.cluster.FindVolumeByName(std::move(request.name)));
+    // A mount keeps this answer, so it must not come from an old grant. The catalog has just answered, so a heartbeat
+    // is about to succeed.
+    if (peer.role == Role::kClient && !context.cluster.HasCatalogContact()) {
+      context.cluster.RequestHeartbeat();
+      co_return MakeError(ErrorCode::kUnavailable, "{} has no current grants yet", context.cluster.self().name);
+    }
     volume.is_root_squashed = context.cluster.IsRootSquashed(peer, volume.name);
     co_return volume;
   }

@@ -131,26 +131,6 @@ def test_mount_fails_over_to_a_gateway_that_has_missed_its_volume(create_cluster
     assert fail_over_without_the_catalog(create_cluster, knows_volume=False)
 
 
-@pytest.mark.xfail(reason="KB40: a gateway first lists the volumes 1 s after its start", raises=AssertionError,
-                   strict=False)
-def test_mount_fails_over_to_a_gateway_that_has_just_started_without_the_catalog(create_cluster):
-    cluster = create_cluster("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
-    cluster.run("volume", "create", "files")
-    cluster.run("volume", "move", "files", "shard-3")
-    # A command may have made gateway-1 look the volume up.
-    cluster.kill_nodes("gateway-1")
-    (cluster.get_node_directory("gateway-1") / "data/volumes").unlink(missing_ok=True)
-    path = cluster.mount("files", "--gateway", "gateway-0", "--io-timeout", 8).path / "frame"
-    path.write_text("saved")
-    cluster.start_node("gateway-1")
-    cluster.wait_until_healthy()
-    cluster.kill_nodes("meta-0", "meta-1", "meta-2", "gateway-0")
-    try:
-        path.write_text("changed")
-    except OSError as error:
-        raise AssertionError(f"the write has failed: {error}") from error
-
-
 def test_volume_serves_if_the_target_of_its_move_fails_before_the_activation(create_cluster):
     cluster = create_cluster(*TWO_CELLS)
     cluster.run("volume", "create", "files")

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/gateway_server.h"
+#include "rpc/schema/catalog_admin.h"
 #include "unit/cluster/scripted_cluster.h"
 
 namespace rowan {
@@ -99,6 +100,44 @@ TEST_F(GatewayTest, LooksUpAMovedVolumeAgain) {
   answer_error_ = {};
   ExpectAnswers(1);
   EXPECT_EQ(lookup_count_, 2);
+}
+
+TEST_F(GatewayTest, FindsNoVolumeWithAnOldGrant) {
+  bool has_heartbeats = false;
+  Script<HeartbeatRequest>([&](const auto&) -> Result<HeartbeatResponse> {
+    if (!has_heartbeats) return MakeError(ErrorCode::kUnavailable);
+    return HeartbeatResponse{EncodeToBuffer(topology_)};
+  });
+  topology_.grants.front().squashes_root = true;
+  PublishTopology();
+  simulator_.RunFor(kTopologyPropagationTimeout);
+  EXPECT_EQ(Call(FindVolumeRequest{"shots"}).code(), ErrorCode::kUnavailable);
+  has_heartbeats = true;
+  simulator_.RunFor(1s);
+  const Result<VolumeInfo> volume = Call(FindVolumeRequest{"shots"});
+  ASSERT_TRUE(volume.ok());
+  EXPECT_TRUE(volume->is_root_squashed);
+}
+
+using GatewayStartTest = ScriptedClusterTest;
+
+TEST_F(GatewayStartTest, ListsTheVolumesAfterTheFirstHeartbeat) {
+  std::optional<TimePoint> heartbeat_time;
+  std::optional<TimePoint> listing_time;
+  Script<HeartbeatRequest>([&](const auto&) {
+    heartbeat_time = heartbeat_time.value_or(simulator_.runtime().Now());
+    HeartbeatResponse response{EncodeToBuffer(topology_)};
+    response.commit_point.commit_index = LogIndex(1);
+    return response;
+  });
+  Script<ListVolumesRequest>([&](const auto&) {
+    listing_time = listing_time.value_or(simulator_.runtime().Now());
+    return std::vector<VolumeOverview>();
+  });
+  StartNode(NodeKind::kGateway, ServeForever);
+  simulator_.RunFor(2s);
+  ASSERT_TRUE(heartbeat_time && listing_time);
+  EXPECT_LT(listing_time.value_or(TimePoint()) - heartbeat_time.value_or(TimePoint()), 50ms);  // Virtual time.
 }
 
 TEST_F(GatewayTest, RefusesAQueryWithinTwoSecondsWithoutALeader) {
