@@ -11,14 +11,16 @@
   one that it has just admitted for the same client, channel, volume, snapshot or node, until only a running sender can
   have repeated it (`RequestOrder`). Ids follow their senders' clocks, and a new leader knows no earlier admission. So an
   administrator's request must also have been sent after the last admission and the election, which its deadline proves in
-  the leader's own clock.
+  the leader's own clock. The leader adds the age of a relay's hop in the same way.
 - **Cost:** One round trip for the first such request of a link. Of two concurrent commands about one subject, the
   overtaken one takes 2.25 s longer.
 - **Test:** `StrictDeadlineTest`, `DeletionNamesTheVolumeThatWasChecked`, `RequestOrderTest`,
+  `RequestDelayedBehindARelayDoesNotFollowALaterCommand`,
   `test_grant_of_a_killed_command_does_not_follow_a_revocation` and its variant with a fast clock.
   The random fault test again requires empty stores after
   one deletion.
 - **Open:** Without a later command about its subject, the request still applies. No server can tell its killed sender
   from a running one whose packets are late, and the last message of any handshake can be delayed likewise. For a delegated
-  command, or a delay between a relay and the leader, the order still needs equal clocks and one leader.
+  command, or a delay inside a relay, the order still needs equal clocks and one leader. Passing the age through a gateway
+  and its retries was not attempted.
   `test_request_of_a_killed_command_does_not_apply_later` is the expected failure, and a race.

@@ -61,7 +61,8 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
 
 Task<Result<BufferList>> CallRelay::HandleRelayed(const PeerIdentity& peer, RelayedRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckIsCellMember(peer));
-  const PeerIdentity caller = ResolveRelayedIdentity(std::move(request.caller), peer);
+  PeerIdentity caller = ResolveRelayedIdentity(std::move(request.caller), peer);
+  if (caller.max_request_age) *caller.max_request_age += peer.max_request_age.value_or(Duration::zero());
   co_return co_await context_.rpc_server.DispatchAs(caller, request.method_id, std::move(request.request));
 }
 

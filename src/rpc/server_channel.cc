@@ -1,6 +1,7 @@
 #include "rpc/server_channel.h"
 
 #include "base/log.h"
+#include "rpc/schema/relay.h"
 #include "rpc/server_clock.h"
 
 namespace rowan {
@@ -348,8 +349,10 @@ ServerChannel::HostFlow& ServerChannel::GetFlow(AdmissionKey key, uint32_t user_
 }
 
 void ServerChannel::StartRequest(const Request& request, Buffer body) {
-  const bool has_age =
-      peer().role == Role::kAdmin && request.method->method.kind == MethodKind::kInternal && request.header.time != 0;
+  const Method& method = request.method->method;
+  // A relay's hop adds to the age of the request that it carries.
+  const bool has_age = (peer().role == Role::kAdmin || method.id == RelayedRequest::kMethod.id) &&
+                       method.kind == MethodKind::kInternal && request.header.time != 0;
   handlers_.Spawn(has_age ? RunAdminHandler(request, std::move(body)) : RunHandler(request, std::move(body)));
 }
 

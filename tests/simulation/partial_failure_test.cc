@@ -139,5 +139,39 @@ TEST_F(PartialFailureTest, RelayedCallHasTheRightsOfItsCaller) {
   EXPECT_THAT(Run(gateway.Call(catalog_leader, relayed, 1s)).status().message, testing::HasSubstr("may not relay"));
 }
 
+// The delayed request has the higher id, as from a host with a fast clock.
+TEST_F(PartialFailureTest, RequestDelayedBehindARelayDoesNotFollowALaterCommand) {
+  StartFarm();
+  const std::string catalog_leader = cluster_->FindLeader(kCatalogGroup);
+  const auto relay_deletion = [&](std::string name, RequestId id) -> Task<Result<Buffer>> {
+    const RelayRequest relay{kCatalogGroup,
+                             cluster_->GetNode(catalog_leader).address,
+                             DeleteVolumeRequest::kMethod.id,
+                             EncodeToBuffer(DeleteVolumeRequest{id, std::move(name)}),
+                             5s,
+                             /*has_strict_deadline=*/true};
+    RpcClient client(cluster_->runtime());
+    EncodedRequest encoded = client.EncodeRequest(relay);
+    encoded.has_strict_deadline = true;
+    co_return co_await RpcClient::DecodeResponse<Buffer>(
+        client.CallEncoded(cluster_->GetNode(leader_).address, std::move(encoded), 5s, 5s));
+  };
+  ASSERT_THAT(Run(relay_deletion("missing", cluster_->MakeRequestId())), HasCode(ErrorCode::kNotFound));
+  const CreateVolumeRequest creation{cluster_->MakeRequestId(), "frames"};
+  cluster_->simulator().SetLinkBlocked(leader_, catalog_leader, true);
+  std::optional<Result<Buffer>> deletion;
+  std::optional<Result<VolumeInfo>> volume;
+  TaskGroup calls;
+  calls.Spawn(internal::StoreResult(relay_deletion("frames", cluster_->MakeRequestId()), deletion));
+  cluster_->RunFor(40ms);
+  calls.Spawn(internal::StoreResult(cluster_->CallCatalog(creation), volume));
+  cluster_->RunFor(100ms);
+  cluster_->simulator().UnblockAllLinks();
+  cluster_->RunFor(5s);
+  EXPECT_THAT(deletion, testing::Optional(HasCode(ErrorCode::kUnavailable)));
+  EXPECT_THAT(volume, testing::Optional(IsOk()));
+  EXPECT_THAT(Run(cluster_->CallCatalog(LookUpVolumeRequest{.name = "frames"})), IsOk());
+}
+
 }  // namespace
 }  // namespace rowan
