@@ -6,12 +6,16 @@ store.
 **Cause.** On the direct path no server sees all fragments.
 
 **Fix.** Before it uploads, the host decodes a data fragment with both parity fragments, which the blocks' checksums verify. After
-a mismatch it writes through the gateway. A check by the servers would need digests from every store, and protects only against a
-modified client, which may as well overwrite its files.
+a mismatch it writes through the gateway.
 
-**Cost.** One decode and one copy of the parity per direct write; not measured.
+That misses a host with another code. So each store also answers the gateway's put with the XOR of its fragment's words. The code
+is linear, so these digests must be a code word. If they are not, the host repeats the write with its data.
 
-**Test.** `tests/integration/test_wrong_parity.py`.
+**Cost.** One decode and one copy of the parity per direct write, and one more pass over each fragment at its store; not measured.
+One optional field in the answer to a put.
 
-**What remains** was not attempted in code. `test_writes_of_a_modified_host_survive_the_loss_of_two_stores` is the expected
-failure: its mount has another erasure code, and so passes its own check.
+**Test.** `tests/integration/test_wrong_parity.py`, `DigestsOfAWriteQuorumExposeAnyWrongFragment`.
+
+**What remains.** The digest does not stop a forgery, and the commit does not wait for the last fragment. A keyed digest was not
+attempted: a client that forges may as well overwrite its files. `test_writes_of_a_modified_host_survive_the_loss_of_two_stores` is
+the expected failure.

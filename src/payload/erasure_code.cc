@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "payload/placement.h"
 
@@ -76,6 +77,17 @@ bool IsParity(const ObjectId& fragment) {
   return fragment.placement.fragment_index() >= fragment.placement.data_fragment_count();
 }
 
+// The linear combination of `digests` over GF(256), for each byte position.
+uint64_t CombineDigests(const uint8_t* coefficients, std::span<const uint64_t> digests) {
+  uint64_t sum = 0;
+  for (size_t index = 0; index < digests.size(); ++index) {
+    for (int shift = 0; shift < 64; shift += 8) {
+      sum ^= uint64_t{gf_mul(coefficients[index], static_cast<uint8_t>(digests[index] >> shift))} << shift;
+    }
+  }
+  return sum;
+}
+
 }  // namespace
 
 Placement MakeCodedPlacement(PlacementGroupId group, uint32_t data_fragment_count, size_t object_bytes) {
@@ -118,6 +130,45 @@ Status VerifyParity(const ObjectId& object, std::span<const Buffer> fragments) {
     sources.push_back({index, std::move(bytes)});
   }
   return DecodeRows(object, {0, rows}, sources).status();
+}
+
+uint64_t ComputeFragmentDigest(const ObjectId& fragment, std::string_view stored_blocks) {
+  // Parity does not cover its own checksums.
+  const size_t skipped_bytes = IsParity(fragment) ? sizeof(uint64_t) : 0;
+  uint64_t digest = 0;
+  for (size_t start = 0; start < stored_blocks.size(); start += kEncodedBlockBytes) {
+    const std::string_view block = stored_blocks.substr(start, kEncodedBlockBytes);
+    for (size_t offset = skipped_bytes; offset + sizeof(uint64_t) <= block.size(); offset += sizeof(uint64_t)) {
+      uint64_t word = 0;
+      std::memcpy(&word, block.data() + offset, sizeof(word));
+      digest ^= word;
+    }
+  }
+  return digest;
+}
+
+bool AreFragmentDigestsConsistent(std::span<const std::optional<uint64_t>> digests) {
+  const size_t data_count = digests.size() - kParityFragmentCount;
+  const Matrix generator = MakeGeneratorMatrix(data_count);
+  Matrix source_matrix{};
+  std::vector<uint64_t> sources;
+  for (size_t index = 0; index < digests.size() && sources.size() < data_count; ++index) {
+    const std::optional<uint64_t>& digest = digests[index];
+    if (!digest) continue;
+    std::copy_n(&generator[index * data_count], data_count, &source_matrix[sources.size() * data_count]);
+    sources.push_back(*digest);
+  }
+  if (sources.size() < data_count) return true;
+  Matrix inverse{};
+  ROWAN_CHECK(gf_invert_matrix(source_matrix.data(), inverse.data(), static_cast<int>(data_count)) == 0);
+  std::vector<uint64_t> data_digests(data_count);
+  for (size_t index = 0; index < data_count; ++index) {
+    data_digests[index] = CombineDigests(&inverse[index * data_count], sources);
+  }
+  for (size_t index = 0; index < digests.size(); ++index) {
+    if (digests[index] && digests[index] != CombineDigests(&generator[index * data_count], data_digests)) return false;
+  }
+  return true;
 }
 
 size_t GetStoredSize(const ObjectId& stored, size_t object_bytes) {

@@ -6,6 +6,7 @@
 // A parity fragment is stored as an object of its own, with further checksums, so its rows straddle its blocks.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -42,6 +43,12 @@ Result<std::vector<Buffer>> EncodeForMembers(const ObjectId& object, BufferList 
 
 // kCorrupt unless a data fragment can be decoded with both parity fragments. `fragments` are from EncodeForMembers.
 Status VerifyParity(const ObjectId& object, std::span<const Buffer> fragments);
+
+// The XOR of all 8-byte words in the rows of `fragment`. The code treats each byte position alike, so the digests of an
+// object's fragments are coded as the fragments are. This exposes a fault, but not a forgery.
+uint64_t ComputeFragmentDigest(const ObjectId& fragment, std::string_view stored_blocks);
+// Whether `digests`, of which there is one per fragment, agree with the code. True unless more than k are known.
+bool AreFragmentDigestsConsistent(std::span<const std::optional<uint64_t>> digests);
 
 // The size, without its own checksums, of the copy or fragment `stored` of an object of `object_bytes`.
 size_t GetStoredSize(const ObjectId& stored, size_t object_bytes);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/worker_group.h"
+#include "payload/erasure_code.h"
 #include "runtime/space_reserve.h"
 #include "store/bucket_comparison.h"
 #include "store/garbage_sweeper.h"
@@ -107,8 +108,10 @@ class StoreService {
   }
 
   Task<Result<PutObjectResponse>> PutObject(const PeerIdentity&, PutObjectRequest request) {
+    std::optional<uint64_t> fragment_digest;
     if (!request.uploader.empty()) {
       ROWAN_CO_ASSIGN_OR_RETURN(request.blocks, co_await hosts_.ClaimUpload(request.uploader, request.object));
+      fragment_digest = ComputeFragmentDigest(request.object, request.blocks.view());
     }
     Status epoch_status = CheckEpoch(request);
     for (const TimePoint start_time = context_.runtime.Now(); epoch_status.code == ErrorCode::kWouldBlock;) {
@@ -135,7 +138,7 @@ class StoreService {
     ++put_count_;
     const ObjectLogUsage usage = context_.log.GetUsage();
     const double fill = static_cast<double>(usage.live_bytes) / static_cast<double>(usage.capacity_bytes + 1);
-    co_return PutObjectResponse{static_cast<uint32_t>(std::min(fill, 2.0) * 1e6)};
+    co_return PutObjectResponse{static_cast<uint32_t>(std::min(fill, 2.0) * 1e6), fragment_digest};
   }
 
   // The other members often complete a put's quorum first, and a hot block is read right after its commit. The reader

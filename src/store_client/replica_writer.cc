@@ -1,5 +1,8 @@
 #include "store_client/replica_writer.h"
 
+#include "base/log.h"
+#include "payload/erasure_code.h"
+
 namespace rowan {
 
 struct ReplicaWriter::Attempt {
@@ -10,6 +13,8 @@ struct ReplicaWriter::Attempt {
   };
 
   std::vector<Member> members;
+  // Of an upload, by member index. A store of an earlier release reports none.
+  std::vector<std::optional<uint64_t>> fragment_digests;
   TimePoint deadline;
   size_t required_count = 0;
   size_t pending_count = 0;
@@ -45,7 +50,12 @@ Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_bloc
                                     {GetStoredId(object, index), group->epoch, member_blocks[index],
                                      put_options.uses_reserve, put_options.leaves_headroom, uploader}});
       }
+      if (!uploader.empty()) attempt->fragment_digests.resize(member_blocks.size());
       const Status status = co_await PutInEpoch(attempt);
+      if (status.ok() && !uploader.empty() && !AreFragmentDigestsConsistent(attempt->fragment_digests)) {
+        LogWarning("client {:?} has uploaded wrong parity for object {}; check that host", uploader, object);
+        co_return MakeError(ErrorCode::kCorrupt, "the parity of object {} does not match its data", object);
+      }
       // An upload can be claimed only once.
       if (status.code != ErrorCode::kStaleEpoch || !uploader.empty()) {
         co_return status;
@@ -118,6 +128,7 @@ Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index)
   }
   if (result.ok()) {
     ++attempt->success_count;
+    if (!attempt->fragment_digests.empty()) attempt->fragment_digests[index] = result->fragment_digest;
     health_.RecordFill(member.store, result->fill);
   } else {
     health_.RecordFailure(member.store, result.code());

@@ -33,10 +33,28 @@ def test_writes_of_a_faulty_host_survive_the_loss_of_two_stores(shots_cluster, t
     assert (reader / "frame").read_bytes() == content
 
 
-@pytest.mark.xfail(reason="KB31: no server verifies a host's parity", raises=AssertionError, strict=False)
+def test_gateway_refuses_the_uploads_of_a_host_with_another_code(shots_cluster, tmp_path):
+    reader = shots_cluster.mount("shots").path
+    shots_cluster.command_prefix = ["env", f"LD_PRELOAD={build_mock('mock_other_code.c', tmp_path)}"]
+    writer = shots_cluster.mount("shots").path
+    content = os.urandom(4 << 20)
+
+    def write_and_check_logs():
+        (writer / "frame").write_bytes(content)
+        logs = shots_cluster.read_logs().values()
+        return any("has uploaded wrong parity" in line for lines in logs for line in lines)
+
+    wait_until(write_and_check_logs, "a gateway has found the fault", 30)
+    wait_until(lambda: shots_cluster.try_json("fsck").get("under_replicated_object_count") == 0, "all fragments exist")
+    shots_cluster.kill_nodes("store-0", "store-3")
+    is_intact = (reader / "frame").read_bytes() == content
+    assert is_intact
+
+
+@pytest.mark.xfail(reason="KB31: a host can forge parity with the right digest", raises=AssertionError, strict=False)
 def test_writes_of_a_modified_host_survive_the_loss_of_two_stores(shots_cluster, tmp_path):
     reader = shots_cluster.mount("shots", "--io-timeout", 3).path
-    shots_cluster.command_prefix = ["env", f"LD_PRELOAD={build_mock('mock_other_code.c', tmp_path)}"]
+    shots_cluster.command_prefix = ["env", f"LD_PRELOAD={build_mock('mock_forged_parity.c', tmp_path)}"]
     writer = shots_cluster.mount("shots").path
     content = os.urandom(32 << 20)
     # The direct path begins during the first pass, once the mount has connected to the stores.

@@ -19,6 +19,8 @@ inline constexpr size_t kMaxStoreListSize = 4096;
 struct PutObjectResponse {
   static constexpr size_t kBaseFieldCount = 0;
   uint32_t fill = 0;  // The store's live bytes, in millionths of what new objects may take.
+  // Of an upload (payload/erasure_code.h).
+  std::optional<uint64_t> fragment_digest;
 };
 
 // Succeeds once the object is durable, and only if `epoch` is still the store's then; otherwise kStaleEpoch.

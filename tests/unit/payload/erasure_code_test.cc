@@ -42,6 +42,34 @@ TEST(ErasureCodeTest, RebuildsAnyTwoFragmentsInEveryLayout) {
   }
 }
 
+TEST(ErasureCodeTest, DigestsOfAWriteQuorumExposeAnyWrongFragment) {
+  for (uint32_t data_count = 2; data_count <= kMaxDataFragmentCount; ++data_count) {
+    for (const size_t size : {size_t{1}, 33 * kChecksumBlockBytes + 7, size_t{kMaxObjectBytes}}) {
+      const CodedObject object(data_count, size);
+      std::vector<std::optional<uint64_t>> all_digests(object.fragments.size());
+      for (uint32_t index = 0; index < all_digests.size(); ++index) {
+        all_digests[index] = ComputeFragmentDigest(GetStoredId(object.id, index), object.fragments[index].view());
+      }
+      EXPECT_TRUE(AreFragmentDigestsConsistent(all_digests));
+      for (uint32_t missing = 0; missing < all_digests.size(); ++missing) {
+        std::vector<std::optional<uint64_t>> digests = all_digests;
+        digests[missing].reset();
+        EXPECT_TRUE(AreFragmentDigestsConsistent(digests));
+        const uint32_t wrong = (missing + 1) % digests.size();
+        std::string blocks(object.fragments[wrong].view());
+        blocks.back() ^= 1;
+        digests[wrong] = ComputeFragmentDigest(GetStoredId(object.id, wrong), blocks);
+        EXPECT_FALSE(AreFragmentDigestsConsistent(digests));
+        // As from stores of an earlier release.
+        for (uint32_t count = 2; count <= digests.size(); ++count) {
+          digests[(missing + count) % digests.size()].reset();
+          EXPECT_TRUE(AreFragmentDigestsConsistent(digests));
+        }
+      }
+    }
+  }
+}
+
 TEST(ErasureCodeTest, LargestObjectFitsIntoThePlacementOfAMap) {
   const CodedObject object(2, kMaxObjectBytes);
   EXPECT_EQ(object.id.placement.fragment_block_count(), kMaxObjectBlocks / 2);
