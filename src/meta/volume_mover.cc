@@ -13,6 +13,7 @@ constexpr Duration kPageTimeout = 10s;
 // The volume is unavailable for this long if the target fails during the cutover.
 constexpr Duration kFrozenPageTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kCopyPollInterval = 20ms;
 constexpr Duration kFullTargetRetryDelay = 10s;
 // The volume is frozen when this few changed records remain, or when the copy has not caught up within the time.
 constexpr size_t kFreezeBacklogCount = 1024;
@@ -34,7 +35,7 @@ Result<bool> VolumeMover::AdvanceMove(const MoveShardVolumeRequest& request) {
   }
   if (!shard_.state().migrations().IsMovePending(request.volume, request.move_id)) return true;
   if (request.is_cancelling) cancelling_moves_[request.volume] = request.move_id;
-  if (tasks_.size() == 0) tasks_.Spawn(RunMove(request));
+  if (running_volumes_.insert(request.volume).second) tasks_.Spawn(RunMove(request));
   return false;
 }
 
@@ -43,8 +44,14 @@ bool VolumeMover::IsCancelling(VolumeId volume, LogIndex move_id) const {
   return found != cancelling_moves_.end() && found->second == move_id;
 }
 
+Status VolumeMover::CheckNotCancelling(const ReceiveVolumeRequest& page) const {
+  if (!IsCancelling(page.volume, page.attempt.move_id)) return {};
+  return MakeError(ErrorCode::kConflict, "its cancellation is requested");
+}
+
 // After a failure, the catalog's next request starts another attempt.
 Task<> VolumeMover::RunMove(MoveShardVolumeRequest request) {
+  const absl::Cleanup end_task = [&] { running_volumes_.erase(request.volume); };
   const Status status = co_await RunAttempt(request);
   if (status.ok()) co_return;
   LogWarning("moving volume {} to shard {} failed and will be retried: {}", request.volume, request.target, status);
@@ -105,6 +112,12 @@ Task<Status> VolumeMover::CancelMove(MoveShardVolumeRequest request) {
 }
 
 Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
+  while (is_copying_) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckNotCancelling(page));
+    co_await context_.runtime.Sleep(kCopyPollInterval);
+  }
+  is_copying_ = true;
+  const absl::Cleanup end_copy = [&] { is_copying_ = false; };
   TargetSpaceMonitor target_space(context_, page.group);
   ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   // A target of an earlier release cannot check its copy.
@@ -124,9 +137,7 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
   std::optional<TimePoint> freeze_deadline;
   bool is_frozen = false;
   for (bool is_complete = false; !is_complete;) {
-    if (IsCancelling(page.volume, page.attempt.move_id)) {
-      co_return MakeError(ErrorCode::kConflict, "its cancellation is requested");
-    }
+    ROWAN_CO_RETURN_IF_ERROR(CheckNotCancelling(page));
     ROWAN_CO_ASSIGN_OR_RETURN(ExportPage exported, co_await shard_.RunQuery(read_page));
     ++page.page_number;
     page.changes = std::move(exported.changes);

@@ -1,6 +1,7 @@
-// The source leader's side of a volume move (rpc/schema/volume_move.h), one volume at a time. Its progress is soft
-// state: a new leader starts the copy again. It lets a frozen volume serve at once if the move was not committed, and
-// otherwise once the target has confirmed that no earlier attempt has activated it, or still can.
+// The source leader's side of a volume move (rpc/schema/volume_move.h). One volume is copied at a time, but a move that
+// waits for its target's first answer delays no other. Its progress is soft state: a new leader starts the copy again.
+// It lets a frozen volume serve at once if the move was not committed, and otherwise once the target has confirmed that
+// no earlier attempt has activated it, or still can.
 #pragma once
 
 #include "cluster/cluster_view.h"
@@ -15,12 +16,13 @@ class VolumeMover {
   VolumeMover(NodeContext context, Shard& shard, LeaseAuthority& leases)
       : context_(context), shard_(shard), leases_(leases), term_(shard.group().GetLeaderTerm()) {}
 
-  // Call it on confirmed state. Starts the move unless one is running, and returns true if it is complete.
+  // Call it on confirmed state. Starts the move unless it is running, and returns true if it is complete.
   // Fails only with kMoveCancelledMessage.
   Result<bool> AdvanceMove(const MoveShardVolumeRequest& request);
 
  private:
   bool IsCancelling(VolumeId volume, LogIndex move_id) const;
+  Status CheckNotCancelling(const ReceiveVolumeRequest& page) const;
   Task<> RunMove(MoveShardVolumeRequest request);
   Task<Status> RunAttempt(MoveShardVolumeRequest request);
   // Begins a new attempt on the target, and waits until that has deleted the records of earlier ones.
@@ -40,6 +42,8 @@ class VolumeMover {
   const Term term_;
   uint64_t attempt_count_ = 0;
   std::map<VolumeId, LogIndex> cancelling_moves_;
+  std::set<VolumeId> running_volumes_;  // Each has one task.
+  bool is_copying_ = false;             // The shard has only one exporter.
   TaskGroup tasks_;
 };
 

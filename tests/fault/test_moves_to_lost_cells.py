@@ -46,3 +46,28 @@ def test_move_whose_target_is_lost_can_be_cancelled(create_cluster):
         cluster.start_node(name)
     wait_until(lambda: count_log_lines(cluster, "deleted the partial copy"), "the target has deleted its copy")
     assert cluster.run_json("volume", "move", "assets", "shard-3")["shard"] == "shard-3"
+
+
+def test_moves_to_a_lost_cell_delay_no_cancellation_and_no_other_move(create_cluster):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--cells", 3, "--set", "meta.shards_per_cell=1")
+    source_servers = ("meta-6", "meta-7", "meta-8")
+    blocked_volumes, other_volumes = [f"blocked{index}" for index in range(4)], [f"other{index}" for index in range(3)]
+    for volume in blocked_volumes + other_volumes:
+        cluster.run("volume", "create", volume)
+        cluster.run("import", cluster.config, f"{volume}:file")
+        cluster.run("volume", "move", volume, "shard-4")
+    cluster.kill_nodes(*source_servers)
+    for volume in blocked_volumes:
+        cluster.spawn("volume", "move", volume, "shard-3")
+        wait_until(lambda: count_log_lines(cluster, f'move volume "{volume}" to shard-3'), "the move has begun")
+    cluster.kill_nodes(*TARGET_SERVERS)
+    for name in source_servers:
+        cluster.start_node(name)
+    wait_until(lambda: cluster.run("snapshot", "list", "other0", check=False).returncode == 0, "the source serves")
+    commands = [cluster.spawn("volume", "move", volume, "shard-2") for volume in other_volumes]
+    commands += [cluster.spawn("volume", "move", volume, "shard-4") for volume in blocked_volumes[1:]]
+    wait_until(lambda: None not in [command.poll() for command in commands], "the moves and cancellations have ended")
+    assert [command.returncode for command in commands] == [0] * len(commands)
+    for volume in other_volumes:
+        cluster.run("export", f"{volume}:file", cluster.root / volume)
+        assert (cluster.root / volume).read_bytes() == cluster.config.read_bytes()

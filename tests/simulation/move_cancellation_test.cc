@@ -104,6 +104,36 @@ class InterruptedMoveTest : public MoveCancellationTest {
   }
 };
 
+TEST_F(InterruptedMoveTest, NewLeaderThawsAVolumeWhileOtherMovesWaitForTheLostTarget) {
+  StartCluster({.cell_count = 2});
+  const GroupId source = cluster_->shard_ids().front();
+  const GroupId target = cluster_->shard_ids().back();
+  if (FindShard() != source) StartMove(source);
+  WaitForMove(source);
+  std::vector<std::string> other_names;
+  for (int index = 0; index < 24; ++index) {
+    const VolumeInfo other = cluster_->CreateVolume(other_names.emplace_back(fmt::format("other-{}", index)));
+    if (other.group == source) continue;
+    ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = other.name, .target = source})), IsOk());
+    ASSERT_TRUE(cluster_->WaitUntil(
+        [&] { return Run(cluster_->CallCatalog(LookUpVolumeRequest{other.id}))->group == source; }));
+  }
+  const std::array target_names{"meta-3", "meta-4", "meta-5"};
+  // The source commits the cutover only after the target has flushed a page of the frozen volume.
+  for (const char* name : target_names) GetHost(name).SetDiskLatency(100ms);
+  const auto is_served = [&] { return Run(cluster_->CallShard(ListVolumeSpaceRequest{source}))->contains(volume_.id); };
+  StartMove(target);
+  while (is_served()) cluster_->RunFor(1ms);
+  for (const char* name : target_names) GetHost(name).CutPower();
+  for (const std::string& name : other_names) {
+    ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = name, .target = target})), IsOk());
+  }
+  ASSERT_FALSE(is_served());
+  CutPowerAndRestart({cluster_->FindLeader(source)});
+  cluster_->RunFor(8s);
+  EXPECT_TRUE(is_served());
+}
+
 // Expected failure, core7-4: the source cannot know that the target has served no write since the cutover.
 TEST_F(InterruptedMoveTest, MoveCanBeCancelledIfItsTargetIsLostDuringTheCutover) {
   StartCluster({.cell_count = 2});
