@@ -5,6 +5,7 @@
 - **Cause:** the answer had only the site's present state.
 - **Fix:** it also says when the site last answered from unverified maps. A mount discards its caches if they are older.
 - **Cost:** a mount may discard them once more when it first uses another site.
-- **Limit:** a site forgets that time at a restart.
-- **Test:** `HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison`.
-- **Expected failure:** `HostDiscardsItsCachesIfItsSiteRestartsBeforeItsFirstSuccessfulPoll`.
+- **Second fix:** a site forgot that time at a restart. It now stores it with the result of the comparison, and takes the time of its
+  start if it has staged releases without such a result.
+- **Test:** `HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison`, `HostDiscardsItsCachesIfItsSiteRestartsWithVerifiedMaps`,
+  `HostDiscardsItsCachesIfItsSiteRestartsBeforeItsFirstSuccessfulPoll`.

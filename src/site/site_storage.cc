@@ -39,6 +39,14 @@ Task<Status> SiteStorage::Start() {
 Task<Status> SiteStorage::OpenMaps() {
   ROWAN_CO_ASSIGN_OR_RETURN(auto maps, co_await MapStore::Open(context_.runtime, options_, payload_->log().index_id()));
   maps->SetViewChangeHandler([this] { ++view_change_count_; });
+  // An earlier process may have answered from these maps: until now if they are not verified.
+  const WallTime now = context_.runtime.GetWallTime();
+  if (!maps->IsVerified() && !maps->staged_releases().empty()) {
+    unverified_answer_time_ = context_.runtime.Now();
+  } else if (const std::optional<WallTime> time = maps->LoadUnverifiedAnswerTime(); time && !unverified_answer_time_) {
+    unverified_answer_time_ = context_.runtime.Now() - std::max(now - *time, Duration());
+  }
+  if (const std::optional<Duration> age = GetUnverifiedAnswerAge()) maps->SetUnverifiedAnswerTime(now - *age);
   staging_ = std::make_unique<Staging>(*this, std::move(maps));
   co_return {};
 }
@@ -73,7 +81,10 @@ Result<VersionedAnswer> SiteStorage::AnswerQuery(const ViewQuery& query) {
   if (maps->FindChannels(query.view) == nullptr) return RefuseUnstagedView(query.view);
   VersionedAnswer answer = maps->replica().AnswerQuery(query);
   ROWAN_RETURN_IF_ERROR(GetMaps());
-  if (!AreMapsVerified()) unverified_answer_time_ = context_.runtime.Now();
+  if (!AreMapsVerified()) {
+    unverified_answer_time_ = context_.runtime.Now();
+    maps->SetUnverifiedAnswerTime(context_.runtime.GetWallTime());
+  }
   ROWAN_RETURN_IF_ERROR(staging_->verifier.CheckAnswer(query, answer.answer));
   return answer;
 }

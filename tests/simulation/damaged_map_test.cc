@@ -87,7 +87,7 @@ class DamagedMapTest : public ScenarioTest {
     EXPECT_THAT(ReadReleasedFile(AddHostOfFirstSite(), release, file_), IsOkAndHolds(1));
   }
 
-  void ExpectDiscardAfterFailedPolls(bool restarts_site);
+  void ExpectDiscardAfterFailedPolls(const std::function<void()>& after_comparison);
 
   SimulatedClient* client_ = nullptr;
   InodeId file_;
@@ -182,7 +182,7 @@ TEST_F(DamagedMapTest, GatewayRefusesADamagedFileIfEveryReplicaIsDamaged) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(write_id, testing::Not(IsOkAndHolds(0))), "write_id");
 }
 
-void DamagedMapTest::ExpectDiscardAfterFailedPolls(bool restarts_site) {
+void DamagedMapTest::ExpectDiscardAfterFailedPolls(const std::function<void()>& after_comparison) {
   StartWithFile(kFeatureVersion3, /*site_count=*/1);
   const ReleaseNumber release = *cluster_->Publish(kVolumeName);
   // The comparison waits for this replica, which must stop between the upgrade's commit and its later reply.
@@ -210,13 +210,9 @@ void DamagedMapTest::ExpectDiscardAfterFailedPolls(bool restarts_site) {
   ExpectFileAtFirstSite(release);  // Stands for a read of `host` between two of its polls.
   cluster_->StartNode(stopped_node);
   cluster_->RunFor(1min);
-  if (restarts_site) CutPowerAndRestart({"site-0"});
+  after_comparison();
   SetLinksBlocked("client-1", NodeKind::kSite, false);
   cluster_->RunFor(30s);
-  if (restarts_site) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 1), "discard_count");
-    return;
-  }
   EXPECT_EQ(discard_count, 1);
   start_watcher(AddHostOfFirstSite());
   cluster_->RunFor(30s);
@@ -224,12 +220,19 @@ void DamagedMapTest::ExpectDiscardAfterFailedPolls(bool restarts_site) {
 }
 
 TEST_F(DamagedMapTest, HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison) {
-  ExpectDiscardAfterFailedPolls(/*restarts_site=*/false);
+  ExpectDiscardAfterFailedPolls([] {});
 }
 
-// Expected failure, site-2: a restart makes a site forget when it last answered from unverified maps.
 TEST_F(DamagedMapTest, HostDiscardsItsCachesIfItsSiteRestartsBeforeItsFirstSuccessfulPoll) {
-  ExpectDiscardAfterFailedPolls(/*restarts_site=*/true);
+  ExpectDiscardAfterFailedPolls([&] { CutPowerAndRestart({"site-0"}); });
+}
+
+TEST_F(DamagedMapTest, HostDiscardsItsCachesIfItsSiteRestartsWithVerifiedMaps) {
+  ExpectDiscardAfterFailedPolls([&] {
+    // Staging flushes the result of the comparison.
+    ASSERT_THAT(cluster_->Publish(kVolumeName), IsOk());
+    CutPowerAndRestart({"site-0"});
+  });
 }
 
 TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {

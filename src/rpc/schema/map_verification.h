@@ -9,7 +9,7 @@ namespace rowan {
 
 struct MapVerificationStatus {
   bool is_verified = false;
-  // Since this process last answered a host from unverified maps. Empty if it never has.
+  // Since the site last answered a host from unverified maps. Empty if it never has.
   std::optional<Duration> unverified_answer_age;
 };
 
