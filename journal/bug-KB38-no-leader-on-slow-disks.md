@@ -23,3 +23,6 @@ still adds at most 4 s. With the same seeds, an election now takes 14 to 28 s, 3
 **Open.** From 8 s on, an election can still exceed the minute. `ElectionCompletesWithinAMinuteOnVerySlowDisks` is the expected failure.
 No timeout can close the gap. A leader serves only after three durable writes in series: its own vote, a voter's, and its first entry.
 With writes of over 20 s each, those alone exceed the minute, and omitting one would let a crash forget a vote or a commit.
+
+**Failed attempt.** Allowing the full extension after the first slow write gave 28 to 71 s with disks of 8 s, and 49 to 120 s with disks of
+16 s. A bound of 128 s gave up to 85 s and 145 s. Neither keeps the minute, and both would delay an election after a single stall.

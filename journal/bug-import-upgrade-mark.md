@@ -6,6 +6,8 @@
 
 **Cause.** Format 3 stores no source in a mark. While its session lasts, the mark equals that of a running import of another source.
 
-**No fix** was attempted. Taking such a mark over would let a release contain the other import's partial tree, which is backup-14.
+**Failed attempt.** An import took over a mark without a source from its own host. A publish then succeeded while another import from
+before the upgrade was still running, which is backup-14 (`RunningImportFromBeforeTheUpgradeKeepsItsMark`). The shard has the same
+records in both cases, so it keeps the mark, which only delays a publish.
 
 **Test.** `test_import_that_is_repeated_after_the_upgrade_ends_its_mark`, an expected failure.

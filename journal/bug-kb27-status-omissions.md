@@ -15,3 +15,5 @@
 - **Why no fix exists:** An object that all of its stores have lost leaves no trace on them, and their totals include
   orphans and dead objects. Only asking about each object of the map finds it, which takes time in proportion to the shard,
   whereas `status` must answer within 3 s. A background pass could have been at that object just before its loss.
+- **Failed attempt:** without the bound of 600 ms, the expected failure stayed: the check answers after 2 s with what it has, before
+  the audit has reached the lost objects.

@@ -140,6 +140,16 @@ TEST_F(UnfinishedFilesTest, ImportOfAnEarlierReleaseEndsTheMarkOfItsKilledPredec
   EXPECT_EQ(Hold(), Status());
 }
 
+TEST_F(UnfinishedFilesTest, RunningImportFromBeforeTheUpgradeKeepsItsMark) {
+  feature_version = kFeatureVersion3;
+  ASSERT_TRUE(Mutate(MarkImport{"/"}).ok());
+  feature_version = kFeatureVersion4;
+  const SessionId importer = OpenWriter("host-a");
+  for (const bool is_finished : {false, true})
+    ASSERT_TRUE(Mutate(MarkImport{"/", is_finished, "/short"}, importer).ok());
+  EXPECT_EQ(Hold().message, R"(host "host-a" is still importing "/")");
+}
+
 TEST_F(UnfinishedFilesTest, AcceptingAPathEndsTheMarksOfAllItsImports) {
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}, OpenWriter("host-b")).ok());
