@@ -90,9 +90,10 @@ Result<SnapshotState> GetSnapshotState(AdminClient& admin, const std::string& ch
   if (snapshot == snapshots.end()) return SnapshotState::kAbsent;
   ROWAN_ASSIGN_OR_RETURN(BackupStatus status, admin.CallVolume(GetBackupStatusRequest{volume->group, volume->id}));
   const Version source_version = ParseMirroredReleaseVersion(channel, names.second);
-  // Only a promoted mirror lists its copies, and for its last version it lists the snapshot of the promotion.
+  // For its last version, a promoted mirror lists the snapshot of the promotion. In 0.3, no other mirror lists copies.
   const bool is_unlisted =
-      status.mirror && (!status.mirror->is_promoted || status.mirror->source_version == source_version);
+      status.mirror && (status.mirror->is_promoted ? status.mirror->source_version == source_version
+                                                   : !admin.topology().HasFeatureVersion(kFeatureVersion4));
   if (!is_unlisted && status.copied_versions[source_version] != snapshot->version) return SnapshotState::kAbsent;
   ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
   ViewReader reader(*pool, {volume->id, snapshot->version});

@@ -122,14 +122,35 @@ def test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_sour
     assert list_grants(primary) == list_grants(standby)
 
 
-@pytest.mark.xfail(reason="mirror-1: promote cannot tell a copy from the mirror's own snapshot", raises=AssertionError)
-def test_snapshot_of_another_mirror_is_not_published_as_a_release(clusters):
-    primary, standby = clusters
+def occupy_name_of_release(primary, standby):
+    """Publishes both volumes, and returns the name of the copy of assets, which a snapshot of its mirror takes."""
     primary.run("mirror", *VOLUMES, "--to", standby.config)
     primary.run("import", primary.config, "assets:settings")
     name = f"release-nightly-v{primary.run_json('snapshot', 'create', 'assets', 'approved')['version']}"
     primary.run("release", "publish", "nightly", "assets@approved", "legacy")
     standby.run("snapshot", "create", "assets", name)
+    return name
+
+
+def test_snapshot_of_another_mirror_is_not_published_as_a_release(clusters):
+    primary, standby = clusters
+    name = occupy_name_of_release(primary, standby)
     primary.run("mirror", *VOLUMES, "--to", standby.config)
+    commands = standby.run_json("volume", "promote", "legacy")["recovery_commands"]
+    assert commands[0].startswith(f"# This cluster lacks assets@{name}")
+
+
+@pytest.mark.xfail(reason="mirror-1: a promoted mirror lists no copy of its last version", raises=AssertionError)
+def test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published(clusters):
+    primary, standby = clusters
+    name = occupy_name_of_release(primary, standby)
+    primary.run("mirror", "legacy", "--to", standby.config)
+    (primary.root / "large").write_bytes(os.urandom(8 << 20))
+    primary.run("import", primary.root / "large", "assets:large")
+    update = primary.spawn("mirror", "assets", "--to", standby.config, "--rate-limit", "32K")
+    wait_until(lambda: "approved" in standby.run("snapshot", "list", "assets").stdout, "the snapshot has arrived")
+    update.kill()
+    update.wait()
+    standby.run("volume", "promote", "assets")
     commands = standby.run_json("volume", "promote", "legacy")["recovery_commands"]
     assert commands[0].startswith(f"# This cluster lacks assets@{name}")

@@ -55,7 +55,7 @@ struct BackupStatus {
   static constexpr size_t kBaseFieldCount = 6;
   bool is_demoted = false;
   InodeId last_inode;
-  // Of a promoted mirror: its own snapshot for each version of its source that it still has.
+  // Of a mirror: its own snapshot for each version of its source that it still has. In 0.3, only after a promotion.
   std::map<Version, Version> copied_versions;
   bool has_recovery_commands = false;  // Tells an empty list from none.
 };

@@ -75,7 +75,7 @@ Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& r
       status.recovery_commands = *std::move(commands);
       status.has_recovery_commands = true;
     }
-    if (state.mirror->is_promoted) status.copied_versions = LoadLocalVersions(*volume);
+    status.copied_versions = LoadLocalVersions(*volume);
   }
   status.is_demoted = state.is_demoted;
   status.last_inode = volume->header.last_inode;
