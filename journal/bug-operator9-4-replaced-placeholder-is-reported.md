@@ -12,4 +12,5 @@ snapshot, or a part that has not been overwritten keeps the report.
 **Cost.** A check that finds a placeholder reads up to three versions of 4,096 chunks. Placeholders beyond these, which are 1 GiB of
 lost ranges or 4,096 files, are reported until the resync or `mirror --detach` deletes the snapshot.
 
-**Test.** `test_promoted_mirror_reports_a_lost_range_only_while_it_can_be_read`.
+**Test.** `test_promoted_mirror_reports_a_lost_range_only_while_it_can_be_read` and `LostRangesTest`, in which
+`NoneOfManyOverwrittenRangesIsReported` is the expected failure for that limit.
