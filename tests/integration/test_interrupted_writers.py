@@ -126,6 +126,28 @@ def test_write_that_the_file_size_limit_shortens_marks_the_file(assets_cluster, 
     check_causes(assets_cluster, {"/shortened": "write-failed"})
 
 
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write-back"])
+def test_copy_that_the_file_size_limit_shortens_marks_the_file(assets_cluster, options):
+    root = assets_cluster.mount("assets", *options).path
+    limit_bytes = MIB // 4
+    for name, length, exit_status in (("whole", limit_bytes - 1, 0), ("shortened", MIB // 2, 1)):
+        (root / f"{name}-source").write_bytes(os.urandom(length))
+        command = ["prlimit", f"--fsize={limit_bytes}", "cp", f"{name}-source", name]
+        # `cp` inherits the ignored SIGXFSZ.
+        assert subprocess.run(command, cwd=root, restore_signals=False).returncode == exit_status
+    check_causes(assets_cluster, {"/shortened": "write-failed"})
+
+
+@pytest.mark.xfail(reason="KB16: the kernel refuses a truncation beyond `ulimit -f` without a request",
+                   raises=AssertionError)
+def test_truncation_beyond_the_file_size_limit_marks_the_file(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    command = ["prlimit", f"--fsize={MIB}", "truncate", f"--size={2 * MIB}", "image"]
+    if subprocess.run(command, cwd=root, restore_signals=False).returncode != 1:
+        pytest.fail("the truncation has not failed with an error")
+    assert assets_cluster.run("release", "publish", "assets", check=False).returncode != 0
+
+
 def test_write_that_fails_after_a_restart_of_the_mount_marks_the_file(assets_cluster):
     mount = assets_cluster.mount("assets", "--io-timeout", 2)
     with open(mount.path / "texture", "wb", buffering=0) as file:

@@ -7,7 +7,7 @@
 namespace rowan {
 namespace {
 
-// The kernel shortens a write at the caller's RLIMIT_FSIZE, and fails the next one without a request.
+// The kernel shortens a write or a copy at the caller's RLIMIT_FSIZE, and fails the next one without a request.
 Task<Status> RunWriteAtSizeLimit(std::shared_ptr<OpenFile> file, Task<Status> handler) {
   file->RecordFailure(UnfinishedCause::kWriteFailed);
   co_return co_await handler;
@@ -47,9 +47,13 @@ Task<Status> LiveFileSystem::RunAllocation(fuse_req_t request, fuse_ino_t node, 
 Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_t source_offset,
                                      fuse_file_info source_file, fuse_ino_t target, off_t target_offset,
                                      fuse_file_info target_file, size_t length, int flags) {
-  return RunChange(
-      target, fuse_req_ctx(request)->pid, target_file.fh, ChangeKind::kCopy,
-      CopyFileRange(request, source, source_offset, source_file, target, target_offset, target_file, length, flags));
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  Task<Status> handler =
+      CopyFileRange(request, source, source_offset, source_file, target, target_offset, target_file, length, flags);
+  if (target_offset + length == inspector().FindFileSizeLimit(thread_id)) {
+    handler = RunWriteAtSizeLimit(FindOpenFile(target), std::move(handler));
+  }
+  return RunChange(target, thread_id, target_file.fh, ChangeKind::kCopy, std::move(handler));
 }
 
 Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
