@@ -108,6 +108,49 @@ def test_moved_directory_stays_open_after_unrelated_rename(mounts, exchanged_nam
         os.close(inner)
 
 
+@contextlib.contextmanager
+def rename_between_directories(root):
+    """Keeps the kernel's rename lock of the mount at `root` busy."""
+    for name in ("left/other", "right"):
+        (root / name).mkdir(parents=True)
+    is_finished = threading.Event()
+
+    def rename_repeatedly():
+        while not is_finished.is_set():
+            os.rename(root / "left/other", root / "right/other")
+            os.rename(root / "right/other", root / "left/other")
+
+    os.rename(root / "left/other", root / "right/other")
+    os.rename(root / "right/other", root / "left/other")
+    renamer = threading.Thread(target=rename_repeatedly)
+    renamer.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        renamer.join()
+
+
+@pytest.mark.parametrize("is_taken_over", [False, True], ids=["own-rename", "takeover"])
+def test_directory_that_is_moved_onto_a_cached_name_is_found_beside_unrelated_renames(shots_cluster, is_taken_over):
+    """In both cases the mount has no record of the directory's parent in the kernel."""
+    mount = shots_cluster.mount("shots")
+    remote = shots_cluster.mount("shots").path
+    shot_names = [f"shot-{index}" for index in range(20)]
+    for shot in (mount.path / name for name in shot_names):
+        for name in ("work/new", "review", "approved/latest"):
+            (shot / name).mkdir(parents=True)
+        (shot / "work/new/frame").write_text("new")
+        (shot / "work/new").rename(shot / "review/new")
+    if is_taken_over:
+        mount.start()
+    with rename_between_directories(mount.path):
+        for name in shot_names:
+            (remote / name / "approved/latest").rename(remote / name / "approved/old")
+            (remote / name / "review/new").rename(remote / name / "approved/latest")
+            assert (mount.path / name / "approved/latest/frame").stat().st_size == 3
+
+
 def count_errors_beside_unrelated_renames(mounts, duration):
     """Moves and reads nested directories through both `mounts` for `duration` seconds. Returns a count by errno."""
     parents = dict.fromkeys(range(6))
@@ -229,26 +272,14 @@ def test_working_directory_that_was_entered_as_an_alias_keeps_its_path(mounts, m
                    strict=False)
 def test_mkdir_finds_moved_directory_beside_unrelated_renames(mounts):
     local, remote = mounts
-    for name in ("left/other", "right", "review/shot", "approved"):
+    for name in ("review/shot", "approved"):
         (local / name).mkdir(parents=True)
-    is_finished = threading.Event()
-
-    def rename_unrelated_directory():
-        while not is_finished.is_set():
-            os.rename(local / "left/other", local / "right/other")
-            os.rename(local / "right/other", local / "left/other")
-
-    renamer = threading.Thread(target=rename_unrelated_directory)
-    renamer.start()
-    try:
+    with rename_between_directories(local):
         for source, target in [("review", "approved"), ("approved", "review")] * 10:
             (remote / source / "shot").rename(remote / target / "shot")
             with pytest.raises(OSError) as error:
                 os.mkdir(local / target / "shot")
             assert errno.errorcode[error.value.errno] == "EEXIST"
-    finally:
-        is_finished.set()
-        renamer.join()
 
 
 @pytest.mark.xfail(reason="history-6: the kernel does not repeat the lookup of mkdir", raises=AssertionError,

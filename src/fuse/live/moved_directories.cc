@@ -75,9 +75,10 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, bool is
   if (confirmed_parent != nullptr && *confirmed_parent == parent && !last && !is_parent_alias) co_return false;
   if (IsKnownAncestor(directory, parent)) co_return true;
   const InodeId* const known_parent = FindParent(directory);
-  const bool may_need_move = (known_parent != nullptr && *known_parent != parent) || last || is_parent_alias;
+  const bool is_parent_known = known_parent != nullptr;
+  const bool may_need_move = (is_parent_known && *known_parent != parent) || last || is_parent_alias;
   // The usual node's place if this lookup does not move it.
-  const InodeId old_parent = last ? last->old_parent : known_parent != nullptr ? *known_parent : InodeId();
+  const InodeId old_parent = last ? last->old_parent : is_parent_known ? *known_parent : InodeId();
   const RequestOrigin origin = thread_id != 0 ? co_await inspector_.FindRequestOrigin(thread_id) : RequestOrigin();
   // A revalidation moves no entry, and an alias would make the kernel drop a valid one with the mounts below it.
   if (origin.is_of_renamed_entry) {
@@ -98,7 +99,7 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, bool is
     lookups_.Erase({thread_id, directory});
     // The time must not expire between those paths.
     if (has_failed || (is_in_repeated_call && is_host_renaming && thread_id != 0)) RecordRepetition(thread_id);
-  } else if (may_need_move || (origin.is_first_lookup && is_host_renaming)) {
+  } else if (may_need_move || (is_host_renaming && (origin.is_first_lookup || (origin.is_known && !is_parent_known)))) {
     // The revalidated entry may be an alias, or another directory's. A first lookup then follows.
     // Without an alias, a revalidation after a first lookup shows that the move has succeeded.
     const bool may_have_failed =
