@@ -8,6 +8,9 @@
 namespace rowan {
 namespace {
 
+// A mutation that waited until a silent host's session expires would take the room of writes that have returned there.
+constexpr Duration kRetainedQuotaTimeout = 20s;
+
 // Returns an operation with the same effect that a cluster knows until its upgrade from 0.2 has finished.
 Operation ConvertToFeatureVersion2(Operation operation) {
   // The root is never unfinished.
@@ -294,7 +297,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       if (!hold_deadline) hold_deadline = pool_.runtime().Now() + *options.hold_timeout;
       if (pool_.runtime().Now() >= *hold_deadline) co_return error;
     }
-    if (co_await attempts.PrepareRetry(error)) continue;
+    const bool has_quota_wait_ended = error.message.ends_with(kRetainedQuotaMessage) &&
+                                      pool_.options().io_timeout != Duration::zero() &&
+                                      attempts.GetElapsedTime() >= kRetainedQuotaTimeout;
+    if (!has_quota_wait_ended && co_await attempts.PrepareRetry(error)) continue;
 
     // The last attempt may have gone to a dead gateway, whose error would hide that the live one is fenced.
     if (!fence_error.ok() && error.code == ErrorCode::kUnavailable) {

@@ -61,6 +61,41 @@ def test_late_write_of_a_paused_host_keeps_its_room(shots_cluster):
     assert (other.path / "log").stat().st_size == log_bytes
 
 
+@pytest.fixture
+def write_beside_paused_host(shots_cluster):
+    """Writes until an error while a host with a buffered write is paused. Yields that error and the host's file."""
+    shots_cluster.run("volume", "resize", "shots", "--quota", "4M")
+    holder = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0")
+    other = shots_cluster.mount("shots", "--gateway", "gateway-1")
+    with open(holder.path / "log", "wb", buffering=0) as file, open(other.path / "frame", "wb", buffering=0) as frame:
+        file.write(bytes(4096))
+        os.fsync(file.fileno())
+        # The next write cannot leave its host.
+        shots_cluster.pause_node("gateway-0")
+        file.write(bytes(4096))
+        os.kill(holder.get_pid(), signal.SIGSTOP)
+        try:
+            shots_cluster.kill_nodes("gateway-0")
+            with pytest.raises(OSError) as error:
+                while True:
+                    frame.write(bytes(4096))
+        finally:
+            os.kill(holder.get_pid(), signal.SIGCONT)
+        yield error.value, file
+
+
+def test_waiting_write_does_not_take_the_room_of_a_paused_host(write_beside_paused_host):
+    _, file = write_beside_paused_host
+    os.fsync(file.fileno())
+    assert os.stat(file.name).st_size == 8192
+
+
+@pytest.mark.xfail(reason="quota-1: the wait for a silent host's allowance ends after 20 s", raises=AssertionError)
+def test_write_beside_a_long_paused_host_fails_only_at_the_quota(write_beside_paused_host):
+    error, _ = write_beside_paused_host
+    assert error.errno == errno.EDQUOT
+
+
 def test_quota_can_be_filled_while_a_buffering_host_is_paused(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--set", "meta.session_timeout=15s")
     cluster.run("volume", "create", "shots", "--quota", "4M")
