@@ -86,6 +86,7 @@ def test_mount_replies_without_new_threads(files_cluster, tmp_path):
             with ThreadPoolExecutor(16) as executor, refuse_new_threads(pid, tmp_path / "trace"):
                 assert all(executor.map(lambda index: read_repeatedly(mount.path / str(index)) == content, range(16),
                                         timeout=60))
+    assert "INJECTED" in (tmp_path / "trace").read_text(), "the mount has not tried to start a thread"
     assert mount.get_pid() == pid
 
 

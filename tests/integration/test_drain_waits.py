@@ -15,6 +15,7 @@ from harness.samba import share_directory
 from harness.smb_session import DELETE, FILE_DELETE_ON_CLOSE, FILE_OPEN, GENERIC_WRITE, HEADER, SmbSession
 from mount_support import requires_root, start_python
 from test_interrupted_writers import namespaced_root  # noqa: F401
+from test_monitoring import fetch_metrics
 from test_release_roll import repeat_in_threads
 
 SET_INFO, FILE_RENAME_INFORMATION, FILE_END_OF_FILE_INFORMATION = 17, 10, 20
@@ -27,7 +28,7 @@ CALLS = {
 
 @pytest.fixture
 def assets_cluster(create_cluster, fuse):
-    cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3)
+    cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3, "--set", "http_address=127.0.0.1:0")
     cluster.run("volume", "create", "assets")
     return cluster
 
@@ -47,6 +48,11 @@ def start_long_drain(cluster):
     wait_until(lambda: measure_truncation() > 3, "the second drain has ended")
     time.sleep(1.5)  # The pause.
     return publisher
+
+
+def count_deferrals(cluster):
+    return sum(fetch_metrics(f"http://{node['http_address']}/").get("rowan_shard_drain_deferrals_total", 0)
+               for node in cluster.run_json("status")["nodes"] if node["role"] == "meta")
 
 
 def set_smb_information(session, file_id, information_class, data):
@@ -206,6 +212,8 @@ def test_smb_client_closes_a_file_after_its_change_of_another(assets_cluster, ca
                 session.start_create("old", DELETE | GENERIC_WRITE, FILE_OPEN, 0)
                 other_file_id = session.receive_reply()[64:80]
             publisher = start_long_drain(assets_cluster)
+            deferral_count = count_deferrals(assets_cluster)
+            assert deferral_count > 0  # Those of the probe.
             start_time = time.monotonic()
             if call == "deletion":
                 session.start_create("old", DELETE, FILE_OPEN, FILE_DELETE_ON_CLOSE)
@@ -217,6 +225,8 @@ def test_smb_client_closes_a_file_after_its_change_of_another(assets_cluster, ca
                 set_smb_information(session, other_file_id, FILE_END_OF_FILE_INFORMATION, struct.pack("<Q", 1))
             session.close_file(other_file_id)
             assert time.monotonic() - start_time < 15, "the change has waited until the drain ended"
+            # The mount asks for the bypass after the first refusal.
+            assert count_deferrals(assets_cluster) <= deferral_count + 1, "the change has waited for the drain"
             session.close_file(file_id)
             assert publisher.wait(60) == 0
     release = assets_cluster.mount_release("assets").path / "current/assets"

@@ -218,7 +218,7 @@ def test_position_of_a_write_only_appender_follows_a_truncation(paths):
             return file.tell() == 4
 
         # The search of /proc that lowers the kernel's size may outlast the truncation on a loaded host.
-        wait_until(is_position_fresh, "the position is that of the truncated file")
+        assert_rounds_are_fresh(lambda _: is_position_fresh())
 
 
 @requires_root

@@ -218,7 +218,7 @@ def test_mapping_keeps_its_pages_in_an_outage_directly_after_another_hosts_appen
 def test_another_hosts_write_reaches_a_dirty_mapping_before_it_returns(shots_cluster, is_writer_dirty):
     roots = [shots_cluster.mount("shots", "--gateway", "gateway-0").path for _ in range(2)]
     durations, stale_durations = [], []
-    for name in map(str, range(12)):
+    for name in map(str, range(12 if is_writer_dirty else 60)):
         (roots[1] / name).write_bytes(bytes(16 * PAGE))
         with contextlib.ExitStack() as stack:
             local, remote = (os.open(root / name, os.O_RDWR) for root in roots)

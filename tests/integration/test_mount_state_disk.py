@@ -14,7 +14,7 @@ from mount_support import start_python
 
 FILE_SIZE = 8 << 20
 OFFSET = 6 << 20
-ROUND_COUNT = 5
+ROUND_COUNT = 10
 SLOW_FLUSH_SOURCE = """
 #include <unistd.h>
 int fdatasync(int descriptor) { usleep(DELAY_MICROSECONDS); return 0; }
@@ -60,7 +60,7 @@ def test_mapping_with_a_dirty_page_follows_another_host_while_the_state_disk_sta
                 os.pwrite(output.fileno(), bytes([value]), OFFSET)
                 results.append(mapping[OFFSET] == value)
     # An overloaded machine can exceed the 0.5 s of an update by itself. A wait for the disk exceeds it every time.
-    assert results.count(False) <= ROUND_COUNT // 2, results
+    assert results.count(False) <= ROUND_COUNT // 5, results
 
 
 @pytest.mark.xfail(reason="connector-3: a live mount waits only 200 ms for the flush of its floor",

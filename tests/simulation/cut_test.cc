@@ -288,10 +288,12 @@ TEST_F(CutTest, PublishDrainsOverlappingWritersOfTwentySeconds) {
 TEST_F(CutTest, PublishContinuesAsSoonAsTheHoldOfThePreviousLeaderExpires) {
   CutPowerAndRestart({cluster_->FindLeader(kCatalogGroup)});
   cluster_->FindLeader(kCatalogGroup);
+  const TimePoint election_time = cluster_->runtime().Now();
   cluster_->FindLeader(volume_.group);
   cluster_->RunFor(1500ms);  // Until then, a new leader of the shard refuses holds.
   ASSERT_THAT(Run(cluster_->CallShard(HoldVolumeRequest{volume_.group, volume_.id, /*hold_id=*/1, 2s})), IsOk());
   const TimePoint start_time = cluster_->runtime().Now();
+  ASSERT_LT(start_time - election_time, 1800ms) << "the catalog's leader no longer expects an inherited hold";
   ASSERT_THAT(Run(StartPublish().Get()), IsOk());
   EXPECT_GE(cluster_->runtime().Now() - start_time, 1900ms);
   EXPECT_LT(cluster_->runtime().Now() - start_time, 2600ms);
