@@ -5,7 +5,7 @@
   for an eventfd (page8-3). One of a thread that kept running took 5 s (page8-4).
 - **Cause:** the mount took a read without `O_DIRECT` for a synchronous one, as Linux 6.12 has it. On 7.3 it need not be.
 - **Fix:** any read counts as asynchronous unless its thread is in a read of that inode and range.
-- **Cost:** a read through overlayfs has an unknown buffer, and so can get EINTR after a drop. A worker also writes the empty and the
+- **Cost:** a read through overlayfs got EINTR after a drop, until the fix of client9-1. A worker also writes the empty and the
   failed replies to a thread that may have such a mapping.
 - **Left,** by reading: without `O_DIRECT`, the deadlock for a caller outside the mount's PID namespace, and the loss for a
   submitter that is in a splice by then. Both are part of mount-1.

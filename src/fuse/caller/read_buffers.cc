@@ -3,6 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -23,6 +26,18 @@ constexpr int kMaxStoreAttemptCount = 32;
 constexpr Duration kCallSearchTimeout = 4s;
 constexpr Duration kMaxSubmissionRunTime = 2ms;
 
+// The start of `struct procmap_query`, which is newer than Debian 12's headers. The kernel accepts a shorter one.
+struct MappingQuery {
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t query_flags = 0;
+  uint64_t address = 0;
+  uint64_t start_address = 0;
+  uint64_t end_address = 0;
+  uint64_t mapping_flags = 0;
+};
+constexpr uint64_t kSharedMappingFlag = 0x8;                                           // PROCMAP_QUERY_VMA_SHARED.
+constexpr unsigned kMappingQueryCommand = _IOC(_IOC_READ | _IOC_WRITE, 'f', 17, 104);  // PROCMAP_QUERY.
+
 // The first argument of the thread's call.
 std::optional<uint32_t> ReadCallDescriptor(pid_t thread_id) {
   const std::vector<std::string> fields = absl::StrSplit(ReadProcessFile(thread_id, "syscall"), ' ');
@@ -31,11 +46,28 @@ std::optional<uint32_t> ReadCallDescriptor(pid_t thread_id) {
   return descriptor;
 }
 
-// A call moves the position only at its end.
-std::optional<uint64_t> ReadFilePosition(pid_t thread_id, uint32_t descriptor) {
+// `name` is a decimal field of the descriptor's fdinfo.
+std::optional<uint64_t> ReadDescriptorField(pid_t thread_id, uint32_t descriptor, std::string_view name) {
   const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor));
-  const std::vector<uint64_t> numbers = ParseStatusField("\n" + text, "pos", 10);
+  const std::vector<uint64_t> numbers = ParseStatusField("\n" + text, name, 10);
   return numbers.empty() ? std::nullopt : std::optional(numbers.front());
+}
+
+// Overlayfs passes a read to its layer unchanged. Its file has the inode number of that layer's, but another device,
+// and the option `xino` puts the layer's index in the high bits.
+bool IsOverlayOfNode(const DirectRead& read, uint32_t descriptor, const std::string& link) {
+  constexpr uint64_t kInodeMask = (uint64_t{1} << 52) - 1;
+  struct statx status{};
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) != 0 ||
+      !S_ISREG(status.stx_mode) || ((status.stx_ino ^ read.node) & kInodeMask) != 0) {
+    return false;
+  }
+  const std::optional<uint64_t> mount_id = ReadDescriptorField(read.thread_id, descriptor, "mnt_id");
+  if (!mount_id) return false;
+  // Paths have their spaces escaped, so the first " - " of a line precedes the type.
+  const std::string table = "\n" + ReadProcessFile(read.thread_id, "mountinfo");
+  const size_t type_index = table.find(" - ", table.find(fmt::format("\n{} ", *mount_id)));
+  return type_index != std::string::npos && std::string_view(table).substr(type_index).starts_with(" - overlay ");
 }
 
 // The sender of a synchronous read is certain to fall asleep, but can be starved for seconds before that. One that gets
@@ -64,9 +96,12 @@ std::vector<iovec> ReadPinnedBuffers(const DirectRead& read, const SystemCall& c
       call.kind == CallKind::kRead ? ReadCallDescriptor(thread_id) : std::nullopt;
   if (!descriptor) return {};
   const InodeProbe probe{.device_number = device_number, .node = read.node};
-  if (!probe.ReadStatus(fmt::format("/proc/{}/fd/{}", thread_id, *descriptor))) return {};
+  const std::string link = fmt::format("/proc/{}/fd/{}", thread_id, *descriptor);
+  if (!probe.ReadStatus(link) && !IsOverlayOfNode(read, *descriptor, link)) return {};
   const std::vector<iovec> buffers = ReadCallBuffers(thread_id, call);
-  const std::optional<uint64_t> call_offset = call.offset ? call.offset : ReadFilePosition(thread_id, *descriptor);
+  // A call moves the position only at its end.
+  const std::optional<uint64_t> call_offset =
+      call.offset ? call.offset : ReadDescriptorField(thread_id, *descriptor, "pos");
   if (!call_offset || *call_offset > read.range.offset) return {};
   uint64_t skipped_bytes = read.range.offset - *call_offset;
   uint64_t remaining_bytes = read.range.length;
@@ -104,6 +139,22 @@ bool AreAnonymous(pid_t thread_id, const std::vector<iovec>& buffers) {
            std::ranges::all_of(entries,
                                [](uint64_t entry) { return (entry & (kPresentBit | kFileBit)) == kPresentBit; });
   });
+}
+
+// False only if no buffer lies in a shared mapping. `pagemap` waits for the process's mmap_lock, which an mmap
+// holds while it saves dirty pages. The query, from Linux 6.11 on, does not on recent kernels.
+bool MayBeInSharedMapping(pid_t thread_id, const std::vector<iovec>& buffers) {
+  const FileDescriptor file = OpenProcessFile(thread_id, "maps");
+  for (const iovec& buffer : buffers) {
+    const auto start_address = std::bit_cast<uint64_t>(buffer.iov_base);
+    for (uint64_t address = start_address; address < start_address + buffer.iov_len;) {
+      MappingQuery query{.address = address};
+      if (ioctl(file.get(), kMappingQueryCommand, &query) != 0) return !AreAnonymous(thread_id, buffers);
+      if ((query.mapping_flags & kSharedMappingFlag) != 0) return true;
+      address = query.end_address;
+    }
+  }
+  return false;
 }
 
 // The store also pins its pages, so a drop can discard it. The load then finds another page, with the former bytes.
@@ -170,7 +221,7 @@ std::optional<std::vector<BufferPart>> FindMappedParts(const DirectRead& read, s
   const std::vector<iovec> buffers = ReadPinnedBuffers(read, WaitForSystemCall(read), device_number);
   if (buffers.empty()) return std::nullopt;
   std::vector<BufferPart> parts;
-  if (AreAnonymous(read.thread_id, buffers)) return parts;
+  if (!MayBeInSharedMapping(read.thread_id, buffers)) return parts;
   std::vector<SharedMapping> mappings = ParseSharedWritableMappings(ReadProcessFile(read.thread_id, "maps"));
   std::erase_if(mappings, [&](const SharedMapping& mapping) { return !is_selected(mapping.device_number); });
   size_t data_index = 0;

@@ -17,8 +17,10 @@
 namespace rowan {
 namespace {
 
-// After it, a read may be refused.
-constexpr Duration kBufferSearchTimeout = 5s;
+// After it, a read may be refused. A search can wait for another thread's mmap, which saves one dirty page per commit.
+constexpr Duration kBufferSearchTimeout = 120s;
+// With O_DIRECT, waiting reads may fill the kernel's background queue, which the writes of those pages need.
+constexpr Duration kAsynchronousSearchTimeout = 5s;
 // The locks of ConnectionWatchdog have smaller offsets.
 constexpr off_t kFirstLockOffset = (off_t{1} << 62) + 1;
 constexpr off_t kLockBytesPerDevice = off_t{1} << 29;
@@ -128,10 +130,10 @@ Task<> DeviceConnection::StoreInReadBuffer(DirectRead read, BufferList data, uin
   const ReaderState* const state = readers_.Find(read.thread_id);
   const bool reads_maps = state == nullptr || runtime_.Now() >= state->inspection_time + kMinMapsInterval ||
                           (read.may_be_asynchronous && !state->has_mappings);
-  const BufferSearch search =
-      co_await CallOnWorker(runtime_, kBufferSearchTimeout,
-                            std::bind_front(SearchBuffer, read, data.size(), supervisor_.mount().device.get(),
-                                            supervisor_.mount().device_number, reads_maps));
+  const BufferSearch search = co_await inspector_.InspectMemory(
+      read.thread_id, read.may_be_asynchronous ? kAsynchronousSearchTimeout : kBufferSearchTimeout,
+      std::bind_front(SearchBuffer, read, data.size(), supervisor_.mount().device.get(),
+                      supervisor_.mount().device_number, reads_maps));
   const auto& parts = search.parts;
   const bool is_submitter = read.may_be_asynchronous && !parts;
   if (reads_maps || is_submitter) {
