@@ -145,8 +145,9 @@ TEST_F(UnfinishedFilesTest, RunningImportFromBeforeTheUpgradeKeepsItsMark) {
   ASSERT_TRUE(Mutate(MarkImport{"/"}).ok());
   feature_version = kFeatureVersion4;
   const SessionId importer = OpenWriter("host-a");
-  for (const bool is_finished : {false, true})
+  for (const bool is_finished : {false, true}) {
     ASSERT_TRUE(Mutate(MarkImport{"/", is_finished, "/short"}, importer).ok());
+  }
   EXPECT_EQ(Hold().message, R"(host "host-a" is still importing "/")");
 }
 
