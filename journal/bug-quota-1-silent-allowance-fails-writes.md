@@ -8,6 +8,12 @@ still have room. `CheckGrowth` refuses a call that needs those bytes, although i
 **Fix.** Such a call gets `kRecallNeeded`, which has no recorded result, so its host repeats it until the silent host has saved its
 writes or its session has expired. A buffered write still cannot wait, because a recall may be waiting for it.
 
-**Cost.** The call can wait for up to 60 s, and still gets EIO if `--io-timeout` ends first.
+**Failed attempt.** The call first waited until the session had expired. It then took the room, and the host's returned writes
+were lost if it came back. That failed the script of KB10, which resumes its host only after the other writer's error.
 
-**Test.** `test_quota_can_be_filled_while_a_buffering_host_is_paused`, `test_late_write_of_a_paused_host_keeps_its_room`.
+**Open.** The wait therefore ends after 20 s, with EIO. A write that fits still fails beside a host that is silent for longer, until
+that host's session expires. The shard cannot know how much of the allowance the host has used.
+
+**Tests.** `test_quota_can_be_filled_while_a_buffering_host_is_paused`, `test_late_write_of_a_paused_host_keeps_its_room` and
+`test_waiting_write_does_not_take_the_room_of_a_paused_host`. The expected failure is
+`test_write_beside_a_long_paused_host_fails_only_at_the_quota`.

@@ -11,6 +11,7 @@ ignores SIGXFSZ, as Python does, then closes the file normally.
 marks a whole file of exactly that size.
 
 **Still open**, as part of KB16. A call that the kernel refuses whole, such as a truncation beyond the limit, sends no request. The mount
-cannot read the limit of a caller outside its PID namespace, or of another user without `CAP_SYS_RESOURCE`. Copies are not checked.
+cannot read the limit of a caller outside its PID namespace, or of another user without `CAP_SYS_RESOURCE`.
 
-**Test.** `test_write_that_the_file_size_limit_shortens_marks_the_file`.
+**Test.** `test_write_that_the_file_size_limit_shortens_marks_the_file`. The expected failure is
+`test_truncation_beyond_the_file_size_limit_marks_the_file`.
