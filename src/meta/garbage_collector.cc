@@ -110,12 +110,12 @@ Task<> GarbageCollector::WatchMetaDisks() {
   for (TimePoint shortage_start_time = runtime_.Now();;) {
     co_await runtime_.Sleep(kMetaDiskPollInterval);
     // Records that are being reclaimed may end the shortage.
-    if (!shard_.group().IsSpaceLow() || shard_.state().garbage().HasReclaimableRecords()) {
+    if (!shard_.group().HasQuorumReportedLowSpace() || shard_.state().garbage().HasReclaimableRecords()) {
       shortage_start_time = runtime_.Now();
     }
     if (runtime_.Now() - shortage_start_time < kMaxMetaDiskShortage) continue;
     Result<Purges> purges = co_await ListPurges(DeletedSnapshotScan::Target::kMetaDisks);
-    if (purges.ok() && !purges->empty() && shard_.group().IsSpaceLow()) {
+    if (purges.ok() && !purges->empty() && shard_.group().HasQuorumReportedLowSpace()) {
       co_await ProposeOldestPurges(*purges, "the meta servers' disks are full");
     }
     shortage_start_time = runtime_.Now();

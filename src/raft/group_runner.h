@@ -50,6 +50,7 @@ class GroupRunner : public RaftGroup {
   Task<Status> RunReads(std::function<void()> read) override;
   Task<> PreloadRecords(std::function<void()> read) override;
   bool IsSpaceLow() const override;
+  bool HasQuorumReportedLowSpace() const override;
   Term GetLeaderTerm() const override;
   Duration GetPredecessorSilence() const override { return core_->predecessor_silence(); }
   WaitQueue& leadership_changed() override { return leadership_changed_; }
@@ -114,7 +115,7 @@ class GroupRunner : public RaftGroup {
   Task<> WaitForSpace();
   Task<> SendSnapshotTo(GroupMember receiver);
   Task<Status> InstallSnapshot();
-  Task<Status> DeleteObsoleteStores();
+  Task<Status> DeleteObsoleteStores(bool is_store_redundant);
 
   Task<> RunScrubs();
   Task<Result<bool>> ScrubStorePart();

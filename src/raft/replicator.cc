@@ -249,4 +249,20 @@ bool Replicator::IsQuorumSpaceLow(bool is_own_space_low) const {
   });
 }
 
+bool Replicator::HasQuorumReportedLowSpace(bool is_own_space_low) const {
+  return HasQuorum(log_.membership(), [&](const Replica& voter) {
+    if (voter.node == self_) return is_own_space_low;
+    const Follower& follower = *FindFollower(voter.node);
+    return follower.is_space_low && now_ - follower.response_time < kMaxSilenceOfVoterWithSpace;
+  });
+}
+
+bool Replicator::IsStoreRedundant(NodeId node) const {
+  return HasQuorum(log_.membership(), [&](const Replica& voter) {
+    if (voter.node == self_) return true;
+    const Follower& follower = *FindFollower(voter.node);
+    return voter.node != node && IsCaughtUp(follower) && !follower.is_receiving_snapshot;
+  });
+}
+
 }  // namespace rowan

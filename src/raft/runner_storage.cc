@@ -198,7 +198,11 @@ Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
     while (state_->store.checkpoint.position.index < index) co_await checkpoint_completed_.Wait();
     LogInfo("group {}: sending a snapshot at index {} to node {}", config_.id, index, receiver.node);
     SnapshotSender sender(host_.rpc_client, host_.options, state_->observed_store, store_mutex_);
-    status = co_await sender.Send(config_.id, {receiver.node, AddRouteKey(receiver.address, config_.id.value())});
+    const auto is_store_redundant = [&] {
+      return core_->is_leader() && core_->replicator().IsStoreRedundant(receiver.node);
+    };
+    status = co_await sender.Send(config_.id, {receiver.node, AddRouteKey(receiver.address, config_.id.value())},
+                                  is_store_redundant);
     if (!sender.store_status().ok()) co_return Fail(sender.store_status());
   }
   if (status.ok()) ++sent_snapshot_count_;
@@ -217,11 +221,12 @@ Task<Status> GroupRunner::ReceiveSnapshotChunk(SnapshotChunkRequest chunk) {
   if (!is_running()) co_return failure_;
   snapshot_chunk_time_ = host_.runtime.Now();
   const bool is_last = chunk.is_last;
+  const bool is_store_redundant = chunk.is_store_redundant;
   Status status = co_await snapshot_receiver_.AddChunk(std::move(chunk));
   if (status.ok() && is_last) {
     status = co_await InstallSnapshot();
   } else if (status.code == ErrorCode::kNoSpace || (status.ok() && host_.condition.is_space_low)) {
-    if (const Status deletion = co_await DeleteObsoleteStores(); !deletion.ok()) status = deletion;
+    if (const Status deletion = co_await DeleteObsoleteStores(is_store_redundant); !deletion.ok()) status = deletion;
   }
   if (status.code == ErrorCode::kNoSpace) {
     LogWarning("group {}: the disk has no room for a snapshot: {}", config_.id, status);
@@ -231,11 +236,12 @@ Task<Status> GroupRunner::ReceiveSnapshotChunk(SnapshotChunkRequest chunk) {
 }
 
 // Makes room for the snapshot that is arriving. The log stays, so this member still protects every entry that it has
-// acknowledged. A store is obsolete if it is unusable or if the other members have committed without it.
-Task<Status> GroupRunner::DeleteObsoleteStores() {
+// acknowledged. A store is obsolete if it is unusable or if the other members have committed without it and a quorum
+// of them has stores. The commit alone does not show that, because a member without a store acknowledges entries too.
+Task<Status> GroupRunner::DeleteObsoleteStores(bool is_store_redundant) {
   if (!is_running() || !core_->HasRecentLeader()) co_return Status();
   if (has_store()) {
-    if (!core_->LacksCommittedEntries()) co_return Status();
+    if (!is_store_redundant || !core_->LacksCommittedEntries()) co_return Status();
     LogWarning("group {}: deleting the store at index {} to make room for a snapshot", config_.id,
                state_->applied.index);
     state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_);

@@ -76,7 +76,7 @@ Task<Result<std::vector<SnapshotSender::Records>>> SnapshotSender::ReadFinalChun
   co_return chunks;
 }
 
-Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver) {
+Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver, std::function<bool()> is_store_redundant) {
   {
     const Semaphore::Permit permit = co_await store_mutex_.Acquire();
     store_.senders_.push_back(this);
@@ -90,12 +90,14 @@ Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver) {
     chunk.records.clear();
     ROWAN_CO_RETURN_IF_ERROR(ReadChangedRecords(chunk.records, options_.snapshot_chunk_bytes));
     ROWAN_CO_RETURN_IF_ERROR(co_await ReadNextRecords(chunk.records, options_.snapshot_chunk_bytes));
+    chunk.is_store_redundant = is_store_redundant();
     ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client_.Call(receiver.address, chunk, options_.snapshot_chunk_timeout));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Records> final_chunks, co_await ReadFinalChunks());
   for (Records& records : final_chunks) {
     chunk.is_last = &records == &final_chunks.back();
     chunk.records = std::move(records);
+    chunk.is_store_redundant = is_store_redundant();
     ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client_.Call(receiver.address, chunk, options_.snapshot_chunk_timeout));
     ++chunk.chunk_index;
   }

@@ -5,6 +5,7 @@
 // takes, and the leader need not keep the log from its start.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -60,7 +61,8 @@ class SnapshotSender {
   SnapshotSender& operator=(const SnapshotSender&) = delete;
   ~SnapshotSender() { std::erase(store_.senders_, this); }
 
-  Task<Status> Send(GroupId group, GroupMember receiver);
+  // `is_store_redundant` supplies that field of each chunk.
+  Task<Status> Send(GroupId group, GroupMember receiver, std::function<bool()> is_store_redundant);
   // After an error: whether the local store caused it.
   const Status& store_status() const { return store_status_; }
 

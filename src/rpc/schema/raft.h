@@ -154,6 +154,7 @@ struct RaftMessage {
 // A part of the sender's KeyValueStore. A chunk is sent after the response to its predecessor.
 struct SnapshotChunkRequest {
   static constexpr Method kMethod{101, "SnapshotChunk", Role::kServer, MethodKind::kDiscovery};
+  static constexpr size_t kBaseFieldCount = 6;
   using Response = Empty;
 
   GroupId group;
@@ -164,6 +165,8 @@ struct SnapshotChunkRequest {
   // Applied in order. A record without a value is a deletion.
   std::vector<std::pair<std::string, std::optional<std::string>>> records;
   bool is_last = false;
+  // A quorum without the receiver has current stores, so the receiver may delete its own to make room.
+  bool is_store_redundant = false;
 };
 
 }  // namespace rowan

@@ -239,6 +239,21 @@ TEST_P(GroupScenarioTest, CommitsContinueOnFullDisks) {
   EXPECT_FALSE(is_space_low());
 }
 
+TEST_P(GroupScenarioTest, FullFollowerKeepsItsStoreWhileOnlyTheLeaderHasAnother) {
+  group_.SetIsolated(2, true);
+  const DiskSpace space = *group_.simulator().Run(group_.GetHost(2).runtime().disk().GetSpace());
+  group_.GetHost(2).SetDiskCapacity(space.total_bytes - space.available_bytes + kSmallLogOptions.reserve_bytes / 2);
+  RunFor(5s);
+  CorruptStore(1);
+  RunFor(1s);
+  group_.SetIsolated(2, false);
+  const auto lacks_store = [&] { return !group_.GetGroup(2)->GetStorageStatus().ok(); };
+  EXPECT_FALSE(group_.WaitUntil(lacks_store, 10s));
+  EXPECT_GT(group_.GetHost(2).runtime().metrics().GetValue("rpc_requests_total{method=\"SnapshotChunk\"}"), 0);
+  group_.Start(1);
+  ExpectRecovery();
+}
+
 TEST_P(GroupScenarioTest, TransfersLeadershipOnRequest) {
   EXPECT_TRUE(group_.simulator().Run(group_.GetGroup(0)->TransferLeadership(NodeId(3))).ok());
   EXPECT_TRUE(group_.WaitUntil([&] { return group_.FindLeader() == 2; }, 200ms));

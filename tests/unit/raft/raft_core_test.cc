@@ -142,6 +142,34 @@ TEST(RaftCoreTest, UnfitPreferredLeaderHandsOverAndWaitsLongerAfterEachRelapse) 
   }
 }
 
+TEST(RaftCoreTest, StoreIsRedundantOnlyWhileAQuorumOfOthersHasStores) {
+  CoreCluster cluster(3);
+  cluster.Tick({1, 2, 3}, 1s);
+  EXPECT_TRUE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
+  cluster.GetCore(2).SetNeedsSnapshot(true);
+  cluster.Tick({1, 2, 3}, 1s);
+  EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
+  EXPECT_TRUE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(2)));
+  cluster.GetCore(2).SetNeedsSnapshot(false);
+  cluster.Tick({1, 2, 3}, 1s);
+  EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3))) << "the transfer to node 2 has not ended";
+  cluster.GetCore(1).replicator().FinishSnapshot(NodeId(2));
+  EXPECT_TRUE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
+  cluster.Connect({1, 3});
+  cluster.Tick({1, 3}, 1s);
+  EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
+}
+
+TEST(RaftCoreTest, SilentMemberHasNotReportedLowSpace) {
+  CoreCluster cluster(3);
+  cluster.Connect({1, 2});
+  TickWithFullDisks(cluster, {2}, 6s);
+  ASSERT_TRUE(cluster.GetCore(1).is_leader());
+  EXPECT_TRUE(cluster.GetCore(1).replicator().IsQuorumSpaceLow(/*is_own_space_low=*/false));
+  EXPECT_FALSE(cluster.GetCore(1).replicator().HasQuorumReportedLowSpace(/*is_own_space_low=*/false));
+  EXPECT_TRUE(cluster.GetCore(1).replicator().HasQuorumReportedLowSpace(/*is_own_space_low=*/true));
+}
+
 TEST(RaftCoreTest, UnfitLeaderStaysIfAllMembersAreUnfit) {
   CoreCluster cluster(3);
   const Term term = cluster.GetCore(1).term();
