@@ -1,11 +1,14 @@
-"""Which deleted snapshots full stores purge."""
+"""Which deleted snapshots full stores and full meta disks purge."""
 
 import contextlib
 import os
+import shutil
+import time
 
 import pytest
 
 from harness import CommandError, wait_until
+from test_full_meta_disks import XATTR_NAME, create_files, create_limited_cluster  # noqa: F401
 from test_store_space import create_mounted_cluster  # noqa: F401
 from workload import MIB, generate_data, wait_until_replaced, write_files
 
@@ -89,3 +92,66 @@ def test_full_stores_purge_a_deleted_snapshot_that_has_both_a_file_and_its_copy(
         write_files(directory / "filler", 200)
     with pytest.raises(CommandError, match="monday"):
         cluster.run("snapshot", "restore", "files", "monday")
+
+
+def test_full_stores_keep_deleted_snapshots_whose_data_a_kept_snapshot_has(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(3, "100M")
+    (directory / "log").write_bytes(generate_data(1, 1000))
+    cluster.run("snapshot", "create", "files", "monday")
+    with (directory / "log").open("ab") as file:
+        file.write(generate_data(2, 1000))
+    cluster.run("snapshot", "create", "files", "tuesday")
+    os.truncate(directory / "log", 500)
+    cluster.run("snapshot", "create", "files", "wednesday")
+    os.truncate(directory / "log", 0)
+    for name in ("monday", "wednesday"):
+        cluster.run("snapshot", "delete", "files", name)
+    (directory / "filler").mkdir()
+    with pytest.raises(OSError, match="No space"):
+        write_files(directory / "filler", 200)
+    assert list_deleted_snapshots(cluster) == {"monday", "wednesday"}
+
+
+def list_deleted_snapshots(cluster):
+    return {entry["name"] for entry in cluster.run_json("snapshot", "list", "files", "--deleted")}
+
+
+def create_deleted_snapshots(cluster, directory):
+    """Deletes "sunday", which has two records of its own, and then "monday", which has 4.8 MB."""
+    (directory / "scene").write_text("first")
+    cluster.run("snapshot", "create", "files", "sunday")
+    (directory / "scene").write_text("second")
+    create_files(directory, range(80))
+    cluster.run("snapshot", "create", "files", "monday")
+    for index in range(80):
+        os.removexattr(directory / str(index), XATTR_NAME)
+    for name in ("sunday", "monday"):
+        cluster.run("snapshot", "delete", "files", name)
+
+
+def consume_headroom(disk):
+    """Leaves a tenth of the disk free. The headroom is a fifth."""
+    usage = shutil.disk_usage(disk)
+    with (disk / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, usage.free - usage.total // 10)
+
+
+@pytest.mark.long_running
+def test_one_full_meta_disk_and_one_stopped_server_purge_no_snapshot(create_limited_cluster):  # noqa: F811
+    cluster, directory, disks = create_limited_cluster(600 * MIB)
+    create_deleted_snapshots(cluster, directory)
+    full_name, stopped_name = sorted(set(disks) - {cluster.get_leader("files")})
+    consume_headroom(disks[full_name])
+    cluster.stop_node(stopped_name)
+    time.sleep(25)  # A server counts as silent after 5 s, and a shortage causes a purge after 15 s.
+    assert list_deleted_snapshots(cluster) == {"sunday", "monday"}
+
+
+@pytest.mark.long_running
+def test_full_meta_disks_keep_a_deleted_snapshot_that_has_few_records(create_limited_cluster):  # noqa: F811
+    cluster, directory, disks = create_limited_cluster(600 * MIB)
+    create_deleted_snapshots(cluster, directory)
+    for disk in disks.values():
+        consume_headroom(disk)
+    wait_until(lambda: "monday" not in list_deleted_snapshots(cluster), "monday is purged", 120)
+    assert list_deleted_snapshots(cluster) == {"sunday"}

@@ -84,7 +84,8 @@ struct DeletedSnapshotScan {
   std::map<std::string, WallTime> deletion_times;  // By name. Set at the end.
   // For kStores: the objects that have enough other references so far, as after a copy of their file.
   std::map<ObjectId, SharedObject> shared_objects;
-  uint64_t record_bytes = 0;  // For kMetaDisks: of the records that only `versions` have.
+  // For kMetaDisks: the bytes of each version's records that no kept snapshot has.
+  std::map<Version, uint64_t> record_bytes;
 };
 
 namespace volume {
