@@ -3,21 +3,23 @@
 import collections
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
 import platform
 import re
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from mount_support import requires_root, run
+from mount_support import requires_root, run, start_python
 from test_mount_kernel_state import pause_nodes
+from test_mount_lock_release import pause_mount
 from test_mount_mixed_access import submit_waiting_call
 from test_mount_page_cache import PAGE
 from test_mount_reads_into_mappings import map_new_file, read_to_address
@@ -67,6 +69,19 @@ int main(int argument_count, char** arguments) {
   printf("%ld %ld\n", error_count, late_read_count);
 }
 """
+# At the first line of input, a thread reads argv[1] into a dirty mapping of argv[2]. At the second, the first thread
+# maps that file again. It prints the read's result.
+MAPPING_READER_SCRIPT = """import concurrent.futures, ctypes, mmap, os, sys
+library = ctypes.CDLL(None, use_errno=True)
+source, target = os.open(sys.argv[1], int(sys.argv[3])), os.open(sys.argv[2], os.O_RDWR)
+mapping = mmap.mmap(target, 0); mapping[0] = 9; buffer = ctypes.byref(ctypes.c_char.from_buffer(mapping))
+def read_page():
+    count = library.pread(source, buffer, ctypes.c_size_t(len(mapping)), ctypes.c_long(0))
+    return count if count >= 0 else -ctypes.get_errno()
+print(flush=True); input()
+read = concurrent.futures.ThreadPoolExecutor().submit(read_page); input()
+library.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, target, ctypes.c_long(0))
+read.result(); mapping.flush(); print(read.result())"""
 # A preloaded mock of a kernel without PROCMAP_QUERY.
 NO_QUERY_SOURCE = r"""
 #include <errno.h>
@@ -117,25 +132,58 @@ def test_read_through_an_overlay_into_a_mapping_of_another_mount_is_saved(shots_
     with open_through_overlay(shots_cluster, source_mount.path, "off") as source, \
             map_new_file(mounts[0] / "target", length) as (target, mapping, address), ThreadPoolExecutor(1) as executor:
         mapping[:] = bytes(length)
-        os.kill(source_mount.get_pid(), signal.SIGSTOP)
-        try:
+        with pause_mount(source_mount):
             read = submit_waiting_call(executor, read_to_address, source, address, length, 7)
             fcntl.flock(target, fcntl.LOCK_SH)
-        finally:
-            os.kill(source_mount.get_pid(), signal.SIGCONT)
         assert read.result() == length
         mapping.flush()
     assert (mounts[1] / "target").read_bytes() == CONTENT[7:7 + length]
 
 
+def mount_without_query(cluster, *options):
+    library = cluster.root / "kernel.so"
+    run("gcc", "-shared", "-fPIC", "-o", library, "-xc", "-", input=NO_QUERY_SOURCE, text=True)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        return cluster.mount("shots", *options)
+
+
+@pytest.mark.parametrize("flags, may_fail", [(0, False), (os.O_DIRECT, True), pytest.param(
+    os.O_DIRECT, False, marks=pytest.mark.xfail(reason="client9-4: the search for an O_DIRECT read times out after 5 s",
+                                                raises=AssertionError, strict=False))])
+def test_read_into_a_mapping_is_saved_or_refused_beside_a_long_mmap(shots_cluster, flags, may_fail):
+    source_mount = mount_without_query(shots_cluster)
+    target_mount = shots_cluster.mount("shots")
+    target_path = target_mount.path / "target"
+    (source_mount.path / "source").write_bytes(CONTENT)
+    target_path.write_bytes(bytes(PAGE))
+    with start_python(MAPPING_READER_SCRIPT, source_mount.path / "source", target_path, str(flags)) as reader:
+        def wait_for_thread(function_name):
+            wait_until(lambda: any(function_name in path.read_text()
+                                   for path in Path(f"/proc/{reader.pid}/task").glob("*/stack")),
+                       f"a thread is in {function_name}")
+
+        reader.stdout.readline()
+        with contextlib.ExitStack() as stack:
+            with pause_mount(source_mount), pause_nodes(shots_cluster, shots_cluster.list_nodes("gateway")):
+                reader.stdin.write("\n")
+                wait_for_thread("request_wait_answer")
+                reader.stdin.write("\n")
+                wait_for_thread("mmap")
+                time.sleep(0.3)  # The target's mount copies the page.
+                stack.enter_context(pause_mount(target_mount))
+            time.sleep(6)
+        result = int(reader.stdout.readline())
+    if not (may_fail and result == -errno.EINTR):
+        assert result == PAGE
+        assert (source_mount.path / "target").read_bytes() == CONTENT[:PAGE]
+
+
 @pytest.mark.parametrize("has_query", [True, False], ids=["query", "no-query"])
-def test_long_mmap_fails_no_read_of_its_process_and_stalls_no_other(shots_cluster, tmp_path, monkeypatch, has_query):
+def test_long_mmap_fails_no_read_of_its_process_and_stalls_no_other(shots_cluster, tmp_path, has_query):
     run("gcc", "-pthread", "-o", tmp_path / "reader", "-xc", "-", input=READER_SOURCE, text=True)
-    run("gcc", "-shared", "-fPIC", "-o", tmp_path / "kernel.so", "-xc", "-", input=NO_QUERY_SOURCE, text=True)
-    with monkeypatch.context() as patch:
-        if not has_query:
-            patch.setenv("LD_PRELOAD", str(tmp_path / "kernel.so"))
-        root = shots_cluster.mount("shots", "--gateway", "gateway-0").path
+    options = ("--gateway", "gateway-0")
+    root = (shots_cluster.mount("shots", *options) if has_query else mount_without_query(shots_cluster, *options)).path
     remote_root = shots_cluster.mount("shots", "--gateway", "gateway-0").path
     output_root = shots_cluster.mount("shots", "--gateway", "gateway-1", "--no-failover").path
     output_names = [f"output-{index}" for index in range(5)]

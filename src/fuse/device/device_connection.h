@@ -32,7 +32,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
   void AnnounceMappedFiles(bool has_mapped_files) override;
-  Task<bool> SecureReadBuffer(DirectRead read, BufferList data) override;
+  Task<Result<bool>> SecureReadBuffer(DirectRead read, BufferList data) override;
   Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) override;
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override {
     return MakeProbe(node).ReadStatus(link);
@@ -81,7 +81,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   // Whether a recent inspection has found no writable mapping of a live file, and none can have been used since.
   bool IsKnownToLackMappings(pid_t thread_id, uint64_t epoch);
   Task<> StoreInReadBuffer(DirectRead read, BufferList data, uint64_t epoch,
-                           std::shared_ptr<std::atomic<bool>> is_cancelled, Future<bool> result);
+                           std::shared_ptr<std::atomic<bool>> is_cancelled, Future<Result<bool>> result);
   // Returns true if a worker will write the reply `parts`.
   bool TryDeferReadReply(const Request& request, std::span<const iovec> parts);
   Task<> WriteReadReply(RequestSlot& request, std::string reply, bool precedes_drops);

@@ -17,7 +17,7 @@
 namespace rowan {
 namespace {
 
-// After it, a read may be refused. A search can wait for another thread's mmap, which saves one dirty page per commit.
+// After it, the read is refused. A search can wait for another thread's mmap, which saves one dirty page per commit.
 constexpr Duration kBufferSearchTimeout = 120s;
 // With O_DIRECT, waiting reads may fill the kernel's background queue, which the writes of those pages need.
 constexpr Duration kAsynchronousSearchTimeout = 5s;
@@ -53,16 +53,18 @@ struct BufferSearch {
   std::optional<std::vector<BufferPart>> parts;
 };
 
-BufferSearch SearchBuffer(const DirectRead& read, size_t length, int device, dev_t own_number, bool reads_maps) {
+// Never empty, unlike the result of a timeout.
+std::optional<BufferSearch> SearchBuffer(const DirectRead& read, size_t length, int device, dev_t own_number,
+                                         bool reads_maps) {
   const auto is_selected = [&](dev_t number) {
     return number == own_number || SumOtherLocks(device, GetLockOffset(number), GetLockOffset(number) + 1) != 0;
   };
   const std::string maps = reads_maps ? ReadProcessFile(read.thread_id, "maps") : "";
   if (!maps.empty() &&
       std::ranges::none_of(ParseSharedWritableMappings(maps), is_selected, &SharedMapping::device_number)) {
-    return {.has_mappings = false, .parts = std::vector<BufferPart>()};
+    return BufferSearch{.has_mappings = false, .parts = std::vector<BufferPart>()};
   }
-  return {.parts = FindMappedParts(read, length, own_number, is_selected)};
+  return BufferSearch{.parts = FindMappedParts(read, length, own_number, is_selected)};
 }
 
 // At the limit on tasks, a search or a reply on a worker would delay every read until that limit ends.
@@ -107,7 +109,7 @@ bool DeviceConnection::IsKnownToLackMappings(pid_t thread_id, uint64_t epoch) {
 }
 
 // Without an inspection it returns false, so that PinnedPages still looks for drops.
-Task<bool> DeviceConnection::SecureReadBuffer(DirectRead read, BufferList data) {
+Task<Result<bool>> DeviceConnection::SecureReadBuffer(DirectRead read, BufferList data) {
   const uint64_t epoch = ReadMappingEpoch();
   if (read.thread_id == 0 || IsKnownToLackMappings(read.thread_id, epoch)) co_return false;
   if (const ReaderState* const state = readers_.Find(read.thread_id);
@@ -118,26 +120,32 @@ Task<bool> DeviceConnection::SecureReadBuffer(DirectRead read, BufferList data) 
   if (!CanStartThread()) co_return false;
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel = [&] { *is_cancelled = true; };
-  const Future<bool> result;
+  const Future<Result<bool>> result;
   buffer_tasks_.Spawn(StoreInReadBuffer(read, std::move(data), epoch, is_cancelled, result));
   co_return co_await result.Get();
 }
 
 Task<> DeviceConnection::StoreInReadBuffer(DirectRead read, BufferList data, uint64_t epoch,
-                                           std::shared_ptr<std::atomic<bool>> is_cancelled, Future<bool> result) {
+                                           std::shared_ptr<std::atomic<bool>> is_cancelled,
+                                           Future<Result<bool>> result) {
   const uint64_t request_id = current_task_context;
   const auto position = storing_thread_ids_.insert(read.thread_id);
   const ReaderState* const state = readers_.Find(read.thread_id);
   const bool reads_maps = state == nullptr || runtime_.Now() >= state->inspection_time + kMinMapsInterval ||
                           (read.may_be_asynchronous && !state->has_mappings);
-  const BufferSearch search = co_await inspector_.InspectMemory(
+  const std::optional<BufferSearch> search = co_await inspector_.InspectMemory(
       read.thread_id, read.may_be_asynchronous ? kAsynchronousSearchTimeout : kBufferSearchTimeout,
       std::bind_front(SearchBuffer, read, data.size(), supervisor_.mount().device.get(),
                       supervisor_.mount().device_number, reads_maps));
-  const auto& parts = search.parts;
+  // The mmap that has blocked the search may drop the buffer's pages, on a mount whose drops PinnedPages does not see.
+  if (!search) {
+    storing_thread_ids_.erase(position);
+    co_return result.Set(MakeError(ErrorCode::kInterrupted));
+  }
+  const auto& parts = search->parts;
   const bool is_submitter = read.may_be_asynchronous && !parts;
   if (reads_maps || is_submitter) {
-    readers_.Insert(read.thread_id, {epoch, runtime_.Now(), search.has_mappings, is_submitter});
+    readers_.Insert(read.thread_id, {epoch, runtime_.Now(), search->has_mappings, is_submitter});
   }
   if (parts && parts->empty()) private_read_id_ = request_id;
   bool is_secured = parts && parts->empty();

@@ -39,8 +39,8 @@ class Kernel {
   // Tells the host's other mounts whether a file of this one may have a shared writable mapping.
   virtual void AnnounceMappedFiles(bool /*has_mapped_files*/) {}
   // Returns true if no drop can lose the reply `data`: the buffer of `read` lies in no shared mapping of a live file,
-  // or `data` has been stored in that mapping.
-  virtual Task<bool> SecureReadBuffer(DirectRead /*read*/, BufferList /*data*/) { co_return false; }
+  // or `data` has been stored in that mapping. kInterrupted if the search for the buffer has timed out.
+  virtual Task<Result<bool>> SecureReadBuffer(DirectRead /*read*/, BufferList /*data*/) { co_return false; }
 
   // As in InodeProbe.
   virtual Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) = 0;

@@ -167,7 +167,8 @@ Task<BufferMappings> PinnedPages::FindBufferMappings(DirectRead read) {
 }
 
 Task<Status> PinnedPages::CheckRead(Read read, BufferList data) {
-  if (co_await kernel_.SecureReadBuffer(read, std::move(data))) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_secured, co_await kernel_.SecureReadBuffer(read, std::move(data)));
+  if (is_secured) {
     RecordReply(read.thread_id);
     co_return Status{};
   }
