@@ -13,6 +13,10 @@ kernel exactly between them, during a file's first write after such a takeover.
 Still open: only root reads stacks, and on Linux 6.12 (not on 7.3) a write without `O_DIRECT` blocks like an append. Such a write
 is refused once per file, after 0.1 to 1 s of inspection, and its repetition succeeds.
 
+An attempt without stacks admitted every such write whose offset differed from the kernel's size. It lost data, and was undone: an
+append waited for a page of its buffer while another host appended and the mount was taken over, and then overwrote that host's record.
+Taking each file's inode lock at the start would exclude such calls. That was not built, because the mount would have to open its own files.
+
 Tests: `test_asynchronous_overwrite_succeeds_after_a_takeover` (expected to fail for a hidden caller) and
 `test_asynchronous_append_overwrites_nothing_after_a_takeover` in `check_mixed_releases.py`.
 Only `make test-upgrade` runs them.
