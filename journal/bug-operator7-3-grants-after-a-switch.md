@@ -9,10 +9,9 @@ volume of its channel.
 whole current release.
 
 **Fix.** The obsolete grant gets the rights of the source's pattern. Such a publisher's grant comes before the publish, and
-repeating it is accepted. It is still refused if the channel already has such a release in this cluster, but not the grant.
+repeating it is accepted. If this cluster has the channel already, the printed grant has `--force`, which skips
+that check. The catalog still checks each publish.
 
-**Test.** `test_revoked_write_grant_does_not_return_beside_a_pattern` and
+**Test.** `test_revoked_write_grant_does_not_return_beside_a_pattern`,
+`test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_source` and
 `test_publisher_that_cannot_read_a_volume_keeps_its_channel`.
-
-**Open.** That refusal is the expected failure `test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_source`. It is a clear
-error of one recovery command. No fix has been attempted.

@@ -116,6 +116,7 @@ struct GrantArguments {
   bool may_snapshot = false;
   bool may_publish = false;
   bool may_mirror = false;
+  bool is_forced = false;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", client_name, "The name in the client's certificate");
@@ -126,6 +127,7 @@ struct GrantArguments {
     command.AddFlag("--publish", may_publish, "Allow publishing the channel, from volumes that the client may read");
     command.AddFlag("--mirror", may_mirror,
                     "Allow `rowan mirror` to read the volume, or to create and update it as a mirror");
+    command.AddFlag("--force", is_forced, "Grant --publish although the client cannot read a volume of the channel");
   }
 };
 
@@ -204,7 +206,7 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
     ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a mirror grant"));
   }
   ROWAN_RETURN_IF_ERROR(CheckGranteeRole(admin->connection().config, grant.client_name));
-  if (grant.may_publish) {
+  if (grant.may_publish && !arguments.is_forced) {
     ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*admin, grant));
   }
   bool is_absent = false;

@@ -7,7 +7,9 @@
 #include "cli/commands.h"
 #include "cli/obsolete_settings.h"
 #include "cli/snapshot_arguments.h"
+#include "cluster/grant_rules.h"
 #include "cluster/recovery_commands.h"
+#include "rpc/schema/release_admin.h"
 
 namespace rowan {
 namespace {
@@ -102,7 +104,7 @@ Result<SnapshotState> GetSnapshotState(AdminClient& admin, const std::string& ch
 }
 
 // Turns the commands of a channel into shell comments if this cluster lacks one of its snapshots, because another of
-// its volumes was not mirrored, or not up to that release. Gives a publish the options that it needs here.
+// its volumes was not mirrored, or not up to that release. Gives a publish or a grant the options that it needs here.
 Status AdaptRecoveryCommands(AdminClient& admin, std::vector<std::string>& commands) {
   std::map<std::string, std::string> missing_snapshots;  // By channel.
   for (std::string& command : commands) {
@@ -111,6 +113,14 @@ Status AdaptRecoveryCommands(AdminClient& admin, std::vector<std::string>& comma
       continue;
     }
     const std::vector<std::string> words = absl::StrSplit(command, ' ');
+    // The source had this grant, whatever its client may read of this cluster's own last release.
+    if (const std::optional<Grant> grant = ParseGrantCommand(command); grant && grant->may_publish) {
+      ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
+      const auto is_covered = [&](const ChannelOverview& channel) {
+        return channel.current && CoversTarget(*grant, channel.name);
+      };
+      if (std::ranges::any_of(channels, is_covered)) command += " --force";
+    }
     if (words[1] != "release") continue;
     const std::string& channel = words[3];
     bool has_unfinished_files = false;

@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from harness import CommandError, wait_until
+from harness import wait_until
 
 VOLUMES = ("assets", "legacy")
 
@@ -105,7 +105,6 @@ def test_publisher_that_cannot_read_a_volume_keeps_its_channel(clusters):
     assert list_grants(standby) == list_grants(primary)
 
 
-@pytest.mark.xfail(reason="operator7-3: the cluster's own last release makes the grant fail", raises=AssertionError)
 def test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_source(clusters):
     primary, standby = clusters
     primary.run("release", "publish", "nightly", *VOLUMES)
@@ -114,11 +113,7 @@ def test_publisher_that_cannot_read_a_volume_gets_its_channel_in_the_former_sour
     standby.run("access", "grant", "pipeline", "--volume", "assets")
     standby.run("access", "grant", "pipeline", "--channel", "nightly", "--publish")
     standby.run("release", "publish", "nightly", *VOLUMES)
-    try:
-        switch_clusters(standby, primary)
-    except CommandError as error:
-        if "--publish would not work" not in str(error):
-            raise
+    switch_clusters(standby, primary)
     assert list_grants(primary) == list_grants(standby)
 
 
