@@ -40,10 +40,17 @@ class LogQueue {
     // At the limit on tasks, a line is worth more than the protection from a stall.
     if (!has_thread_) return WriteToStandardError(std::exchange(queued_text_, {}));
     if (!is_stalled_) is_stalled_ = !emptied_.wait_for(lock, kWriteTimeout, [this] { return !has_thread_; });
+    // A fork may follow, and its child may start threads only if the parent had no other.
+    if (!has_thread_) JoinThread();
   }
 
  private:
+  void JoinThread() {
+    if (thread_.joinable()) thread_.join();
+  }
+
   bool StartThread() {
+    JoinThread();
     // The thread inherits this mask, and so takes no signal that the process reads from a signalfd.
     sigset_t all_signals;
     sigset_t previous_mask;
@@ -51,7 +58,7 @@ class LogQueue {
     pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
     bool is_started = true;
     try {
-      std::thread([this] { WriteQueuedText(); }).detach();
+      thread_ = std::thread([this] { WriteQueuedText(); });
     } catch (const std::system_error&) {
       is_started = false;
     }
@@ -74,7 +81,8 @@ class LogQueue {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable emptied_;
   std::string queued_text_;
-  bool has_thread_ = false;
+  std::thread thread_;
+  bool has_thread_ = false;  // Once it is false, `thread_` no longer needs the mutex.
   bool is_stalled_ = false;
 };
 
