@@ -9,7 +9,8 @@ namespace rowan {
 namespace {
 
 // A mutation that waited until a silent host's session expires would take the room of writes that have returned there.
-constexpr Duration kRetainedQuotaTimeout = 20s;
+// It begins when that host's lease has been broken, after a recall of 5 s.
+constexpr Duration kRetainedQuotaTimeout = 15s;
 
 // Returns an operation with the same effect that a cluster knows until its upgrade from 0.2 has finished.
 Operation ConvertToFeatureVersion2(Operation operation) {
@@ -242,6 +243,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
   Duration move_time{};  // Since the first attempt. The attempts on another shard begin then.
   Status fence_error;
   std::optional<TimePoint> hold_deadline;
+  std::optional<TimePoint> quota_deadline;
   TransferWindow::Transfer transfer(pool_.upload_window(), request.data.size());
   if (!transfer.TryStart()) co_await transfer.WaitAndStart();
   if (spread_bytes > 0 && pool_.upload_window().IsLinkSlow()) spread_bytes = 0;
@@ -297,9 +299,11 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       if (!hold_deadline) hold_deadline = pool_.runtime().Now() + *options.hold_timeout;
       if (pool_.runtime().Now() >= *hold_deadline) co_return error;
     }
-    const bool has_quota_wait_ended = error.message.ends_with(kRetainedQuotaMessage) &&
-                                      pool_.options().io_timeout != Duration::zero() &&
-                                      attempts.GetElapsedTime() >= kRetainedQuotaTimeout;
+    bool has_quota_wait_ended = false;
+    if (error.message.ends_with(kRetainedQuotaMessage) && pool_.options().io_timeout != Duration::zero()) {
+      if (!quota_deadline) quota_deadline = pool_.runtime().Now() + kRetainedQuotaTimeout;
+      has_quota_wait_ended = pool_.runtime().Now() >= *quota_deadline;
+    }
     if (!has_quota_wait_ended && co_await attempts.PrepareRetry(error)) continue;
 
     // The last attempt may have gone to a dead gateway, whose error would hide that the live one is fenced.
