@@ -116,6 +116,14 @@ class MirrorProcess {
           "delete the files that `rowan fsck {0}` lists",
           volume.name, result->lost_file_count);
     }
+    if (!result->missing_releases.empty()) {
+      co_return MakeError(
+          ErrorCode::kIoError,
+          "the mirror of {0:?} has all live data, but a switch would lose the current release {1}; undo the "
+          "demotion with `rowan volume promote {0}`, publish the channel from the live volume, and begin the switch "
+          "again",
+          volume.name, fmt::join(result->missing_releases, ", "));
+    }
     co_return Status();
   }
 

@@ -70,10 +70,27 @@ class MirrorUpdate {
     std::set<InodeId> lost_files;
     for (const auto& [inode, offset] : status_.lost_offsets) lost_files.insert(inode);
     for (const FileRange& lost : status_.lost_ranges) lost_files.insert(lost.inode);
-    co_return MirrorResult{status_.source_version, std::move(skipped_snapshots_), lost_files.size()};
+    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<std::string> missing_releases, co_await ListMissingReleases());
+    co_return MirrorResult{status_.source_version, std::move(skipped_snapshots_), lost_files.size(),
+                           std::move(missing_releases)};
   }
 
  private:
+  Task<Result<std::vector<std::string>>> ListMissingReleases() {
+    std::vector<std::string> names = skipped_snapshots_;
+    std::erase_if(names, [&](const std::string& name) {
+      const std::string argument = fmt::format(" {}@{} ", source_.name, name);
+      return std::ranges::none_of(recovery_commands_, [&](const std::string& command) {
+        return (command + " ").find(argument) != std::string::npos;
+      });
+    });
+    if (names.empty()) co_return names;
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                              co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
+    if (!status.is_demoted) names.clear();
+    co_return names;
+  }
+
   // The channels are read before the last round's snapshot is taken, so that the mirror gets their releases.
   Task<Status> ReadSourceCatalog(VolumeId source_volume) {
     ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));

@@ -14,6 +14,8 @@ struct MirrorResult {
   // The source's snapshots whose names the mirror uses for its own, or whose versions it has passed and does not have.
   std::vector<std::string> skipped_snapshots;
   size_t lost_file_count = 0;  // They are unreadable in the mirror, as in the source.
+  // If the source is demoted: the skipped snapshots of its current releases, which a switch would lose.
+  std::vector<std::string> missing_releases;
 };
 
 // The names of the hidden snapshots for the mirrors in `target_cluster` start with this; for all, if it is ClusterId().
