@@ -171,9 +171,25 @@ TEST_F(DamagedMapTest, SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo)
   }
 }
 
-// Expected failure, site-1: only sites refuse an inode that lacks records.
 TEST_F(DamagedMapTest, GatewayRefusesADamagedFileIfEveryReplicaIsDamaged) {
   StartWithFile(kFeatureVersion3);
+  DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  Upgrade();
+  cluster_->RunFor(30s);
+  CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
+  SimulatedClient& client = MountVolume();
+  EXPECT_EQ(Read(client, file_).code(), ErrorCode::kIoError);
+  EXPECT_EQ(Run(client.reader().RunQuery(FindDataQuery{file_, {0, kMiB}})).code(), ErrorCode::kIoError);
+  const InodeId whole_file = CreateWrittenFile(client, "whole");
+  EXPECT_THAT(Read(client, whole_file), IsOkAndHolds(1));
+  EXPECT_THAT(Read(client, whole_file, {0, kRange.offset}), IsOkAndHolds(0));
+}
+
+// Expected failure, site-1: the lost range passes for one of the file's holes.
+TEST_F(DamagedMapTest, GatewayRefusesADamagedSparseFileIfEveryReplicaIsDamaged) {
+  StartWithFile(kFeatureVersion3);
+  ASSERT_THAT(Run(client_->volume().Mutate(SetAttributes{.inode = file_, .size = kGiB})), IsOk());
+  cluster_->RunFor(10s);  // For a checkpoint.
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
   Upgrade();
   cluster_->RunFor(30s);

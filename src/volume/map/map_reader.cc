@@ -50,6 +50,14 @@ void VisitExtents(VolumeId volume, const Chunk& chunk, uint64_t index, const Byt
   }
 }
 
+// A range cannot have more bytes of holes than its whole file. If it does, the map has lost chunks, which must not read
+// as zeros. Without `removals`, `mapped_bytes` is exact and counts only bytes below the size.
+Status ValidateHoles(const Inode& file, uint64_t hole_bytes) {
+  const uint64_t size = file.attributes.size;
+  if (!file.removals.empty() || hole_bytes <= size - std::min(size, file.mapped_bytes)) return {};
+  return MakeError(ErrorCode::kIoError, "inode {} lacks map records; run `rowan fsck`", file.id());
+}
+
 }  // namespace
 
 Status ValidateName(std::string_view name) {
@@ -232,6 +240,9 @@ Result<Answer> MapReader::AnswerTyped(const GetExtentsQuery& query) {
                      clipped.length, clipped.offset, query.inode, kMaxExtentsPerAnswer);
   }
   answer.extents = ListExtents(*file, clipped);
+  uint64_t hole_bytes = clipped.length;
+  for (const Extent& extent : answer.extents) hole_bytes -= extent.source.length;
+  ROWAN_RETURN_IF_ERROR(ValidateHoles(*file, hole_bytes));
   return Answer(std::move(answer));
 }
 
@@ -267,6 +278,9 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
       answer.ranges.back().length = end - answer.ranges.back().offset;
     });
   }
+  uint64_t hole_bytes = std::max(answer.end_offset, range.offset) - range.offset;
+  for (const ByteRange& data : answer.ranges) hole_bytes -= std::min(hole_bytes, data.length);
+  ROWAN_RETURN_IF_ERROR(ValidateHoles(*file, hole_bytes));
   return Answer(std::move(answer));
 }
 
