@@ -62,7 +62,11 @@ void GroupRunner::Fail(Status error) {
   if (!is_running()) return;
   LogError("group {}: reopening after a storage error: {}", config_.id, error);
   CountEvent("raft_storage_errors_total");
-  if (error.code == ErrorCode::kCorrupt) store_directory_.MarkCorrupt(state_->store.generation);
+  if (error.code == ErrorCode::kCorrupt) {
+    // The message of an unreadable page is only that of EIO.
+    LogError("group {}: the store is corrupt, and will not be opened again", config_.id);
+    store_directory_.MarkCorrupt(state_->store.generation);
+  }
   failure_ = std::move(error);
   core_->StepDown();
   PublishLeadership();

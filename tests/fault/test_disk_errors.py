@@ -58,10 +58,11 @@ def make_page_unreadable(image_path, path):
             os.pread(file.fileno(), 1, 0)
 
 
-@pytest.mark.parametrize("name, pattern", [
-    ("store-0", "objects/index/*.sst"), ("store-0", "objects/segments/*"), ("meta-0", "raft/*/store-*/*.sst"),
-    ("meta-0", "raft/*/log-*"), ("meta-0", "topology")])
-def test_unreadable_page_is_repaired(small_cluster, move_node, tmp_path, name, pattern):
+@pytest.mark.parametrize("name, pattern, has_newer_table", [
+    ("store-0", "objects/index/*.sst", False), ("store-0", "objects/segments/*", False),
+    ("meta-0", "raft/*/store-*/*.sst", False), ("meta-0", "raft/*/store-*/*.sst", True),
+    ("meta-0", "raft/*/log-*", False), ("meta-0", "topology", False)])
+def test_unreadable_page_is_repaired(small_cluster, move_node, tmp_path, name, pattern, has_newer_table):
     cluster, image_path = small_cluster, tmp_path / "image"
     cluster.stop_node(name)
     with image_path.open("wb") as image:
@@ -70,10 +71,17 @@ def test_unreadable_page_is_repaired(small_cluster, move_node, tmp_path, name, p
     data_directory = move_node(name, "-o", "loop,max_inline=0", image_path) / "data"
     cluster.start_node(name)
     cluster.wait_until_healthy(TIMEOUT)
-    contents = write_files(cluster.mount("files").path, 200, 5000)
+    directory = cluster.mount("files").path
+    contents = write_files(directory, 200, 5000)
     cluster.run("gc")
     wait_until(lambda: any(path.stat().st_size > PAGE_BYTES or path.name == "topology"
                            for path in data_directory.glob(pattern)), f"{name} has written {pattern}", TIMEOUT)
+    if has_newer_table:
+        # The start reads the checkpoint from the newest table, so only a later read finds the damage.
+        store_directory = max(data_directory.glob(pattern), key=os.path.getsize).parent
+        tables = set(store_directory.glob("*.sst"))
+        (directory / "later").touch()
+        wait_until(lambda: set(store_directory.glob("*.sst")) - tables, f"{name} has written another table", TIMEOUT)
     cluster.stop_node(name)
     path = max(data_directory.glob(pattern), key=lambda path: len(path.read_bytes().strip(b"\0")))
     if pattern == "topology":
