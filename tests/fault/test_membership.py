@@ -148,11 +148,20 @@ def test_old_meta_disk_waits_for_the_gateway_of_the_last_commit(create_cluster):
     assert export_content(cluster) == b"new"
 
 
-def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache, loses_disk=False):
+def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache, loses_disk=False,
+                                                     fails_flushes=False):
     """Returns None if the read fails."""
     cluster = create_cluster("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
     cluster.run("volume", "create", "files")
     cluster.run("volume", "move", "files", "shard-3")
+    gateway_data = cluster.get_node_directory("gateway-0") / "data"
+    if fails_flushes:
+        # A regular file instead of the directory fails every flush of a commit point.
+        cluster.stop_node("gateway-0")
+        shutil.rmtree(gateway_data / "flushed-witness", ignore_errors=True)
+        (gateway_data / "flushed-witness").touch()
+        cluster.start_node("gateway-0")
+        cluster.wait_until_healthy()
     path = cluster.mount("files", "--gateway", "gateway-0", "--no-failover").path / "frame"
     path.write_bytes(b"old")
     cluster.kill_nodes("meta-4", "meta-5")
@@ -160,7 +169,6 @@ def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_
     cluster.start_node("meta-4")
     cluster.start_node("meta-5")
     cluster.wait_until_healthy()
-    gateway_data = cluster.get_node_directory("gateway-0") / "data"
     flushed_records = {record: record.read_bytes() for record in gateway_data.glob("witness.*")}
     with open(path, "r+b", buffering=0) as file:
         # Without the catalog, the stores do not learn of the next commit.
@@ -195,6 +203,12 @@ def test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway(create_c
                    strict=False)
 def test_old_meta_disk_loses_no_write_after_its_gateway_has_lost_its_disk(create_cluster):
     assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, False, loses_disk=True) is None
+
+
+@pytest.mark.xfail(reason="KB3: a gateway acknowledges a commit whose point it has failed to flush",
+                   raises=AssertionError, strict=False)
+def test_old_meta_disk_loses_no_write_after_a_power_loss_of_a_gateway_whose_flushes_fail(create_cluster):
+    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, True, fails_flushes=True) is None
 
 
 def test_removed_gateway_that_still_runs_acknowledges_no_write(create_cluster):
