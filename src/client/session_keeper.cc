@@ -97,8 +97,8 @@ void SessionKeeper::StartTasks(bool is_resumed) {
 }
 
 // A gateway without contact with the catalog may have an old grant. So its squash lasts only until a gateway with
-// contact denies it. No other squash is lifted, because a gateway of an earlier release reports none; such a gateway
-// cannot run at the feature version that sets `is_name_uncacheable`.
+// contact denies it. No other squash is lifted, because a gateway of an earlier release reports none. If such a
+// gateway lifts an unconfirmed squash, the next answer of a current one restores it.
 // It bypasses the pool, so that its failure causes no failover.
 Task<> SessionKeeper::WatchRootSquash() {
   for (bool is_squash_confirmed = volume_.is_root_squashed; !is_squash_confirmed;) {

@@ -58,9 +58,10 @@ struct GatewayServer::State {
     ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await FindGrantedVolume(peer, request.volume));
     volume.is_root_squashed = cluster.IsRootSquashed(peer, volume.name);
     // A deletion waits for this gateway for as long as the contact lasts, which must include the kernel's timeout.
-    if (cluster.HasCatalogContact(kVolumeNameTimeout) || !cluster.topology().HasFeatureVersion(kFeatureVersion4)) {
-      co_return volume;
-    }
+    if (cluster.HasCatalogContact(kVolumeNameTimeout)) co_return volume;
+    // It also tells a mount that `is_root_squashed` may come from an old grant.
+    volume.is_name_uncacheable = true;
+    if (!cluster.topology().HasFeatureVersion(kFeatureVersion4)) co_return volume;
     const Result<LogIndex> deletion_index =
         co_await cluster.GetGroupClient(volume.group)
             .Call(GetVolumeDeletionIndexRequest{volume.group, volume.id}, kShardTimeout);
@@ -69,7 +70,6 @@ struct GatewayServer::State {
     if (*deletion_index > volume.last_deletion_index) {
       co_return MakeError(ErrorCode::kStale, "volume {} is no longer named {:?}", volume.id, volume.name);
     }
-    volume.is_name_uncacheable = true;
     co_return volume;
   }
 

@@ -9,6 +9,8 @@ from harness import wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
+CLUSTER_OPTIONS = ("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
+
 
 def can_read(path):
     with contextlib.suppress(PermissionError):
@@ -16,8 +18,7 @@ def can_read(path):
     return False
 
 
-def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(create_cluster):
-    cluster = create_cluster("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
+def check_squash_of_an_old_grant_ends(cluster):
     cluster.kill_nodes("gateway-1")
     cluster.run("volume", "create", "files")
     cluster.run("volume", "move", "files", "shard-3")
@@ -41,3 +42,7 @@ def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(c
     wait_until(lambda: can_read(private), "root has its permissions again", 40)
     (mount.path / "created").touch()
     assert (mount.path / "created").stat().st_uid == 0
+
+
+def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(create_cluster):
+    check_squash_of_an_old_grant_ends(create_cluster(*CLUSTER_OPTIONS))
