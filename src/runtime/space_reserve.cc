@@ -19,6 +19,7 @@ constexpr char kInodeDirectorySuffix[] = "-inodes";
 constexpr char kStartupFileSuffix[] = "-startup";
 // Opening a key-value store writes only its manifest and its options.
 constexpr uint64_t kStartupReserveBytes = 1 * kMiB;
+constexpr uint64_t kRestorationStepCount = 16;
 
 }  // namespace
 
@@ -58,8 +59,9 @@ Task<Status> SpaceReserve::Allocate() {
 Task<Status> SpaceReserve::FillFile(std::string path, uint64_t size_bytes) {
   ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
                             co_await runtime_.disk().OpenFile(path, Disk::OpenMode::kCreateIfMissing));
+  const uint64_t missing_bytes = size_bytes - std::min(size_bytes, file->GetSize());
   // Zeros would take no space on a file system that compresses, or after a sparse copy of the directory.
-  Buffer filler = Buffer::Allocate(std::min(kWriteBytes, size_bytes));
+  Buffer filler = Buffer::Allocate(std::min(kWriteBytes, missing_bytes));
   std::ranges::generate(filler.mutable_span(),
                         [generator = std::minstd_rand()]() mutable { return static_cast<char>(generator()); });
   for (uint64_t offset = file->GetSize(); offset < size_bytes; offset += filler.size()) {
@@ -88,7 +90,12 @@ Task<Status> SpaceReserve::RestoreStartupReserve() {
     // There is no separate startup reserve. Maintain completes the file once there is ample space.
     std::ignore = co_await runtime_.disk().ReserveInodes(path_ + kInodeDirectorySuffix, kReservedInodeCount);
     ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
-    co_return co_await FillFile(path_, std::min(reserve_bytes_, space.available_bytes));
+    if (space.available_bytes > 0) co_return co_await FillFile(path_, std::min(reserve_bytes_, space.available_bytes));
+    // Root may still write the reserved blocks of ext4. Only kNoSpace tells the limit, and it fails a whole write.
+    for (uint64_t step = 1; step <= kRestorationStepCount; ++step) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await FillFile(path_, reserve_bytes_ * step / kRestorationStepCount));
+    }
+    co_return Status();
   }
   if (reserve_bytes_ <= kStartupReserveBytes) co_return Status();
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());

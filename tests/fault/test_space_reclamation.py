@@ -197,10 +197,10 @@ def mount_tmpfs(create_cluster):
         subprocess.run(["umount", "--lazy", path], check=True)
 
 
-def fill_file_system(directory):
+def fill_file_system(directory, write_bytes=MIB):
     with open(directory / "filler", "ab", buffering=0) as file, pytest.raises(OSError) as error:
         while True:
-            file.write(bytes(MIB))
+            file.write(bytes(write_bytes))
     assert error.value.errno == errno.ENOSPC
 
 
@@ -221,6 +221,64 @@ def test_store_restarts_repeatedly_on_a_file_system_that_stays_full(create_clust
                    "store-2 serves")
     cluster.kill_nodes("store-0", "store-1")
     verify_files(cluster, files)
+
+
+@pytest.fixture
+def ext4_cluster(request, create_cluster, tmp_path):
+    """A cluster whose store-2 is on a default ext4 file system, and the mount point of that."""
+    if os.geteuid() != 0:
+        pytest.skip("mounting a file system needs root")
+    cluster = create_cluster("--stores", 3, "--gateways", 1)
+    cluster.stop_node("store-2")
+    image, directory = tmp_path / "image", tmp_path / "disk"
+    directory.mkdir()
+    subprocess.run(["truncate", "-s", "300M", image], check=True)
+    subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image], check=True)
+    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", directory], check=True))
+    image.unlink()
+    data_directory = cluster.get_node_directory("store-2") / "data"
+    subprocess.run(["mv", data_directory, directory], check=True)
+    data_directory.symlink_to(directory / "data")
+    cluster.start_node("store-2")
+    cluster.wait_until_healthy(TIMEOUT)
+    wait_until((data_directory / "objects/reserve-inodes").exists, "store-2 has its reserve")
+    return cluster, directory
+
+
+def fill_ext4(directory):
+    # A sync returns the blocks that ext4 has set aside for delayed allocation.
+    for write_bytes in (MIB, 4096, 4096):
+        fill_file_system(directory, write_bytes)
+        subprocess.run(["sync", "--file-system", directory], check=True)
+
+
+def check_store_starts(cluster, name):
+    line_count = len(cluster.read_logs()[name])
+    cluster.start_node(name)
+    lines = wait_until(lambda: [line for line in cluster.read_logs()[name][line_count:]
+                                if "serves on" in line or "cannot start" in line], f"{name} serves or fails")
+    assert "serves on" in lines[0]
+
+
+def test_store_restarts_repeatedly_on_ext4_whose_reserved_blocks_are_full(ext4_cluster):
+    cluster, directory = ext4_cluster
+    for _ in range(3):
+        cluster.stop_node("store-2")
+        fill_ext4(directory)
+        check_store_starts(cluster, "store-2")
+
+
+@pytest.mark.xfail(reason="gate10-5: the freed reserve returns to the reserved blocks", raises=AssertionError,
+                   strict=False)
+def test_unprivileged_store_restarts_on_ext4_whose_reserved_blocks_are_full(ext4_cluster):
+    cluster, directory = ext4_cluster
+    cluster.stop_node("store-2")
+    fill_ext4(directory)
+    # The store is then neither the owner of the reserved blocks nor privileged to use them.
+    subprocess.run(["mount", "-o", "remount,resuid=1", directory], check=True)
+    cluster.node_command_prefixes["store-2"] = ["setpriv", "--bounding-set=-sys_resource", "--inh-caps=-sys_resource"]
+    check_store_starts(cluster, "store-2")
 
 
 @pytest.mark.parametrize("role", ["store", "meta"])
