@@ -67,6 +67,26 @@ def test_running_mount_adopts_a_new_root_squash(shots_cluster, admin_root):
     assert get_errno((client.path / "private").read_text) == errno.EACCES
 
 
+@pytest.mark.parametrize("name", ["private", pytest.param("directory/public", marks=pytest.mark.xfail(
+    reason="gate10-3: the kernel passes a directory whose names it has cached", raises=AssertionError, strict=False))])
+def test_new_root_squash_applies_below_an_open_snapshot_list(shots_cluster, admin_root, name):
+    (admin_root / "directory").mkdir(0o700)
+    (admin_root / "directory/public").touch(0o644)
+    os.chown(admin_root / "directory", 1000, 1000)
+    shots_cluster.run("snapshot", "create", "shots", "daily")
+    root = shots_cluster.mount("shots", config=issue_grant(shots_cluster)).path
+    descriptor = os.open(root / ".snapshots", os.O_RDONLY)
+    try:
+        # It keeps the names cached.
+        with open(root / ".snapshots/daily" / name):
+            set_grant(shots_cluster, "--write", "--root-squash")
+            wait_until(lambda: get_errno((root / "private").read_text) == errno.EACCES, "root is squashed", 30)
+            path = f"daily/{name}"
+            assert get_errno(lambda: os.close(os.open(path, os.O_RDONLY, dir_fd=descriptor))) == errno.EACCES
+    finally:
+        os.close(descriptor)
+
+
 @pytest.mark.xfail(reason="KB32: a mount asks for its grant only every 5 s", raises=AssertionError, strict=False)
 def test_servers_confine_root_of_an_earlier_mount_to_nobody(shots_cluster, admin_root):
     root = shots_cluster.mount("shots", "--no-leases", config=issue_grant(shots_cluster)).path

@@ -71,12 +71,14 @@ auto SnapshotFileSystem::FindListKey(fuse_ino_t id) const -> std::optional<NodeK
 
 Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, uint32_t bits) {
   const Node* node = FindNode(id);
-  Caller caller(*fuse_req_ctx(request), inspector(), node != nullptr && (node->key[0] & kSquashFlag) != 0);
-  if (!caller.is_squashed() || FindListKey(id)) {
-    co_return Status{};
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(id));
-  co_return co_await CheckPermissionBits(*location.reader, caller, node->attributes, bits);
+  if (node == nullptr || FindListKey(id)) co_return Status{};
+  const Result<InodeLocation> location = LocateInode(id);
+  const bool is_root_squashed = (node->key[0] & kSquashFlag) != 0 ||
+                                (location.ok() && squash_check_ && squash_check_(location->reader->view().volume));
+  Caller caller(*fuse_req_ctx(request), inspector(), is_root_squashed);
+  if (!caller.is_squashed()) co_return Status{};
+  ROWAN_CO_RETURN_IF_ERROR(location);
+  co_return co_await CheckPermissionBits(*location->reader, caller, node->attributes, bits);
 }
 
 // With a cached name, a squashed root would pass its directory unchecked.

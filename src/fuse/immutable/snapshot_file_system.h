@@ -22,6 +22,8 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   Status ReplyWithSnapshotList(fuse_req_t request, const VolumeInfo& volume, InodeId directory,
                                fuse_ino_t directory_node);
   SnapshotPins& pins() { return pins_; }
+  // `check` tells whether the mount squashes root in a volume now. A node's key has only the state at its lookup.
+  void SetSquashCheck(std::function<bool(VolumeId)> check) { squash_check_ = std::move(check); }
 
  private:
   // Empty unless `node` is a `.snapshots`.
@@ -41,6 +43,7 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
 
   ServerPool& pool_;
   SnapshotPins pins_;
+  std::function<bool(VolumeId)> squash_check_;
 };
 
 }  // namespace rowan
