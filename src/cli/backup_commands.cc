@@ -177,15 +177,17 @@ Status RunPromote(const GlobalOptions& options, const VolumeArguments& arguments
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
   NewerMirrors newer_mirrors;
   if (status.has_recovery_commands || !commands.empty()) {
-    ROWAN_ASSIGN_OR_RETURN(newer_mirrors,
-                           NewerMirrors::Fetch(*admin, volume.id, ExtractCommandOrigin(commands), mirror.source_time));
+    const bool is_repeated = previous.mirror && previous.mirror->is_promoted;
+    ROWAN_ASSIGN_OR_RETURN(newer_mirrors, NewerMirrors::Fetch(*admin, volume.id, ExtractCommandOrigin(commands),
+                                                              mirror.source_time, is_repeated));
   }
   if (status.has_recovery_commands) {
     ROWAN_ASSIGN_OR_RETURN(removals, ListRemovalCommands(*admin, volume, commands, newer_mirrors));
   }
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<std::string> objections,
+  ROWAN_ASSIGN_OR_RETURN(std::vector<std::string> objections,
                          newer_mirrors.ListObjections(
                              commands, [&](const std::string& command) { return HasAllSnapshots(*admin, command); }));
+  ROWAN_RETURN_IF_ERROR(AddObjectionsToReducedGrants(*admin, volume, commands, newer_mirrors, objections));
   ROWAN_RETURN_IF_ERROR(AdaptRecoveryCommands(*admin, commands));
   for (size_t index = 0; index < commands.size(); ++index) {
     if (!objections[index].empty() && !commands[index].starts_with('#')) {

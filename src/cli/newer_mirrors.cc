@@ -21,11 +21,13 @@ bool HasGrantCommand(const std::vector<std::string>& commands, const Grant& gran
 }  // namespace
 
 Result<NewerMirrors> NewerMirrors::Fetch(AdminClient& admin, VolumeId promoted_volume,
-                                         const std::optional<CommandOrigin>& origin, WallTime source_time) {
+                                         const std::optional<CommandOrigin>& origin, WallTime source_time,
+                                         bool is_repeated_promotion) {
   ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest()));
   NewerMirrors result;
   result.origin_ = origin;
   result.source_time_ = source_time;
+  result.is_repeated_promotion_ = is_repeated_promotion;
   std::set<GroupId> silent_shards;
   for (const VolumeOverview& overview : overviews) {
     const VolumeInfo& volume = overview.info;
@@ -54,11 +56,12 @@ bool NewerMirrors::MayBeNewer(const std::optional<CommandOrigin>& origin, WallTi
 bool NewerMirrors::DecidesGrant(BackupStatus status, const Grant& grant) const {
   if (!status.mirror) return false;
   const std::optional<CommandOrigin> origin = ExtractCommandOrigin(status.recovery_commands);
-  if (!origin || !origin_) return !status.mirror->is_promoted;
-  if (origin->cluster != origin_->cluster) return false;
-  // If an earlier promotion has left `grant` although its commands lack it, it has been given in this cluster.
-  return !status.mirror->is_promoted || origin->read_time > origin_->read_time ||
-         HasGrantCommand(status.recovery_commands, grant);
+  const bool has_origins = origin && origin_;
+  if (has_origins && origin->cluster != origin_->cluster) return false;
+  if (!status.mirror->is_promoted || HasGrantCommand(status.recovery_commands, grant)) return true;
+  // If an earlier promotion has left `grant` although its commands lack it, it has been given in this cluster. But a
+  // promotion is repeated when its commands have not been run.
+  return is_repeated_promotion_ && has_origins && origin->read_time > origin_->read_time;
 }
 
 bool NewerMirrors::HasGrant(const Grant& grant) const {

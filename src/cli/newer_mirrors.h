@@ -21,7 +21,8 @@ class NewerMirrors {
   // The mirrors, promoted or not, whose commands may be later ones from the same cluster, and the volumes whose shard
   // is silent. `origin` and `source_time` are those of the promoted volume; an earlier release saves no origin.
   static Result<NewerMirrors> Fetch(AdminClient& admin, VolumeId promoted_volume,
-                                    const std::optional<CommandOrigin>& origin, WallTime source_time);
+                                    const std::optional<CommandOrigin>& origin, WallTime source_time,
+                                    bool is_repeated_promotion);
 
   // Whether the promoted volume's commands also decide whether the volume with `status` has `grant`.
   bool DecidesGrant(BackupStatus status, const Grant& grant) const;
@@ -47,6 +48,7 @@ class NewerMirrors {
 
   std::optional<CommandOrigin> origin_;
   WallTime source_time_{};
+  bool is_repeated_promotion_ = false;
   std::vector<Mirror> mirrors_;
 };
 

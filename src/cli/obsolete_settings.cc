@@ -21,6 +21,13 @@ std::string FormatGrantTarget(const Grant& grant) {
   return fmt::format("{} --{} '{}'", grant.client_name, GetScopeName(grant.scope), grant.target_name);
 }
 
+// Whether `replacement` would overwrite `grant` and lacks one of its rights.
+bool ReducesGrant(const Grant& replacement, const Grant& grant) {
+  return FormatGrantTarget(replacement) == FormatGrantTarget(grant) &&
+         ((grant.is_writable && !replacement.is_writable) || (replacement.squashes_root && !grant.squashes_root) ||
+          (grant.may_snapshot && !replacement.may_snapshot) || (grant.may_publish && !replacement.may_publish));
+}
+
 // Whether `grant` covers a volume whose grants do not follow the source of `promoted_volume`, or a channel other than
 // `recovered_channels`.
 Result<bool> CoversLocalTarget(AdminClient& admin, const Grant& grant, VolumeId promoted_volume,
@@ -124,6 +131,22 @@ Status AddChannelRemovals(AdminClient& admin, const VolumeInfo& volume,
 }
 
 }  // namespace
+
+Status AddObjectionsToReducedGrants(AdminClient& admin, const VolumeInfo& volume,
+                                    const std::vector<std::string>& recovery_commands,
+                                    const NewerMirrors& newer_mirrors, std::vector<std::string>& objections) {
+  const std::set<std::string> channels = ListRecoveredChannels(recovery_commands);
+  const std::vector<Grant> grants = admin.topology().grants;
+  for (size_t index = 0; index < recovery_commands.size(); ++index) {
+    const std::optional<Grant> replacement = ParseGrantCommand(recovery_commands[index]);
+    if (!replacement || !objections[index].empty()) continue;
+    if (std::ranges::none_of(grants, [&](const Grant& grant) { return ReducesGrant(*replacement, grant); })) continue;
+    ROWAN_ASSIGN_OR_RETURN(const bool is_shared,
+                           CoversLocalTarget(admin, *replacement, volume.id, channels, newer_mirrors));
+    if (is_shared) objections[index] = "This would reduce a grant which also applies to others in this cluster";
+  }
+  return {};
+}
 
 Result<std::string> FormatDropOptions(AdminClient& admin, const std::string& channel_name,
                                       const std::vector<std::string>& sources) {

@@ -16,6 +16,12 @@ Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const V
                                                      const std::vector<std::string>& recovery_commands,
                                                      const NewerMirrors& newer_mirrors);
 
+// Sets the empty element of `objections` for each of `recovery_commands` that would take rights from a grant which also
+// applies to other volumes or channels of this cluster.
+Status AddObjectionsToReducedGrants(AdminClient& admin, const VolumeInfo& volume,
+                                    const std::vector<std::string>& recovery_commands,
+                                    const NewerMirrors& newer_mirrors, std::vector<std::string>& objections);
+
 // The `--drop` options that `rowan release publish` needs here to publish only `sources`, which are VOLUME@SNAPSHOT.
 Result<std::string> FormatDropOptions(AdminClient& admin, const std::string& channel_name,
                                       const std::vector<std::string>& sources);

@@ -43,3 +43,25 @@ def test_pattern_that_the_source_has_revoked_is_revoked_beside_a_promoted_volume
         standby.run("volume", "promote", volume)
     recover_volumes(standby, VOLUMES[::-1])
     assert list_grants(standby) == []
+
+
+def test_pattern_that_was_granted_after_the_promotion_of_a_newer_mirror_stays(clusters):
+    primary, standby = clusters
+    for volume in ("legacy", "assets"):
+        primary.run("mirror", volume, "--to", standby.config)
+    recover_volumes(standby, ["assets"])
+    standby.run("access", "grant", "farm", "--volume", "*", "--write")
+    recover_volumes(standby, ["legacy"])
+    assert [grant["access"] for grant in list_grants(standby)] == ["write"]
+
+
+@pytest.mark.parametrize("has_local_volume", [True, False], ids=["shared", "unshared"])
+def test_pattern_loses_rights_only_if_no_other_volume_needs_them(clusters, has_local_volume):
+    primary, standby = clusters
+    if has_local_volume:
+        standby.run("volume", "create", "shots")
+    standby.run("access", "grant", "farm", "--volume", "*", "--write")
+    primary.run("access", "grant", "farm", "--volume", "*")
+    primary.run("mirror", *VOLUMES, "--to", standby.config)
+    recover_volumes(standby, VOLUMES)
+    assert [grant["access"] for grant in list_grants(standby)] == ["write" if has_local_volume else "read"]
