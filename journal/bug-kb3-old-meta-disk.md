@@ -21,3 +21,4 @@
   `test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway` show it.
 - **Open:** After a flush of over 200 ms, or a failed one, the gateway acknowledges without it, because a gateway must serve on
   a stalled disk. A power loss just then can still lose the point.
+  The expected failure is `test_old_meta_disk_loses_no_write_after_a_power_loss_of_a_gateway_whose_flushes_fail`.

@@ -6,6 +6,10 @@
 - **Fix:** it then computes the balance of each inode, and answers with an error for those that lack records, also in later maps.
   Discarding the maps would make the whole release unreadable, because it cannot be staged again.
 - **Cost:** while it has such a map, a site reads each new map of that volume in full, and compares all maps after each restart.
-- **Limit:** the host gets EIO even if another site has the records. A read through a gateway still sees the shard's map.
-- **Test:** `SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo`.
-- **Expected failure:** `GatewayRefusesADamagedFileIfEveryReplicaIsDamaged`. No fix has been attempted for gateways.
+- **Second fix:** any server refuses a read or a search for data whose range has more bytes of holes than the inode's
+  counts allow for the whole file. That needs no state and no further record, and covers every file without holes of its own.
+- **Limit:** the host gets EIO even if another site has the records. Through a gateway, lost data still reads as zeros if the file's
+  own holes are as large as the lost part of the read, or while a large truncation of it is being reclaimed. Mirrors copy it as holes.
+- **Test:** `SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo`, `GatewayRefusesADamagedFileIfEveryReplicaIsDamaged`.
+- **Expected failure:** `GatewayRefusesADamagedSparseFileIfEveryReplicaIsDamaged`. It would need a scan of the file's map, or the
+  result of the last comparison, which a new leader lacks. Neither has been attempted.
