@@ -48,7 +48,7 @@ def test_revoked_pattern_is_revoked_if_the_outdated_mirror_is_promoted_first(old
     primary.run("mirror", *VOLUMES, "--to", standby.config)
     primary.run("access", "revoke", "vendor")
     primary.run("mirror", "assets", "--to", standby.config)
-    upgrade_clusters(monkeypatch, standby)
+    upgrade_clusters(monkeypatch, primary, standby)
     recover_volumes(standby, ["legacy", "assets"])
     assert list_grants(standby) == []
 
@@ -67,6 +67,6 @@ def test_interrupted_update_restores_no_revoked_grant(old_clusters, monkeypatch)
     wait_until(lambda: "hourly" in standby.run("snapshot", "list", "legacy").stdout, "the snapshot has arrived")
     update.kill()
     update.wait()
-    upgrade_clusters(monkeypatch, standby)
+    upgrade_clusters(monkeypatch, primary, standby)
     recover_volumes(standby, VOLUMES)
     assert list_grants(standby) == []
