@@ -12,6 +12,7 @@ constexpr char kBufferedDirectory[] = "buffered-witness";
 constexpr char kFlushedDirectory[] = "flushed-witness";
 constexpr Duration kMaxWriteDuration = 50ms;
 constexpr Duration kMaxFlushDuration = 200ms;
+constexpr Duration kWitnessRecordPollInterval = 5ms;
 
 using CommitPoints = BufferedWitness::CommitPoints;
 
@@ -51,7 +52,7 @@ BufferedWitness::BufferedWitness(Runtime& runtime, size_t worker_index)
       buffered_path_(fmt::format("{}/{}", kBufferedDirectory, worker_index)),
       flushed_record_(runtime.disk(), fmt::format("{}/{}", kFlushedDirectory, worker_index)),
       buffered_writer_{&BufferedWitness::WriteBufferedFile, kMaxWriteDuration},
-      flushing_writer_{&BufferedWitness::WriteFlushedRecord, kMaxFlushDuration} {}
+      flushing_writer_{&BufferedWitness::FlushCommitPoints, kMaxFlushDuration} {}
 
 Task<> BufferedWitness::Record(GroupId group, CommitPoint commit_point) {
   if (CommitPoint& recorded = commit_points_[group]; commit_point > recorded) {
@@ -102,6 +103,27 @@ Task<Status> BufferedWitness::WriteBufferedFile() {
   ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(0, record, Durability::kBuffered));
   buffered_file_ = std::move(file);
   co_return Status();
+}
+
+Task<Status> BufferedWitness::FlushCommitPoints() {
+  const TimePoint deadline = runtime_.Now() + kMaxFlushDuration;
+  const Status status = co_await WriteFlushedRecord();
+  if (status.code != ErrorCode::kNoSpace && status.code != ErrorCode::kQuotaExceeded) co_return status;
+  co_return co_await WaitForWitnessRecord(commit_points_, deadline);
+}
+
+// The witness record exists since the first heartbeat, so it can be overwritten on a full disk. Another loop saves it,
+// and Load returns only a durable value.
+Task<Status> BufferedWitness::WaitForWitnessRecord(CommitPoints points, TimePoint deadline) {
+  while (runtime_.Now() < deadline) {
+    co_await runtime_.Sleep(kWitnessRecordPollInterval);
+    AlternatingRecord record(runtime_.disk(), kWitnessRecordPath);
+    CommitPoints saved_points;
+    MergeCommitPoints(co_await record.Load(), saved_points);
+    const auto is_saved = [&](const auto& entry) { return saved_points[entry.first] >= entry.second; };
+    if (std::ranges::all_of(points, is_saved)) co_return Status();
+  }
+  co_return MakeError(ErrorCode::kNoSpace);
 }
 
 Task<Status> BufferedWitness::WriteFlushedRecord() {

@@ -2,7 +2,7 @@
 //
 // The witness record is flushed only every 50 ms, and these files fill that gap. One is flushed, for a power loss. The
 // other is only written to the page cache, for a crash of the process while a flush stalls. Each worker's index has its
-// own files, so none is ever removed.
+// own files, so none is ever removed. If the disk has no space for them, commits wait for the witness record instead.
 #pragma once
 
 #include <map>
@@ -16,6 +16,9 @@
 
 namespace rowan {
 
+// The node's own AlternatingRecord, which ClusterView saves.
+inline constexpr char kWitnessRecordPath[] = "witness";
+
 class BufferedWitness {
  public:
   using CommitPoints = std::map<GroupId, CommitPoint>;
@@ -25,7 +28,8 @@ class BufferedWitness {
 
   BufferedWitness(Runtime& runtime, size_t worker_index);
 
-  // Completes once the point is durable, or within a bounded time if the disk fails or stalls.
+  // Completes once the point is durable, or within a bounded time if the disk fails or stalls. The caller has
+  // passed `commit_point` to ClusterView::ObserveCommitPoint.
   Task<> Record(GroupId group, CommitPoint commit_point);
 
  private:
@@ -44,7 +48,9 @@ class BufferedWitness {
   Task<> WaitForWriter(Writer& writer, uint64_t sequence);
   Task<> RunWriter(Writer& writer);
   Task<Status> WriteBufferedFile();
+  Task<Status> FlushCommitPoints();
   Task<Status> WriteFlushedRecord();
+  Task<Status> WaitForWitnessRecord(CommitPoints points, TimePoint deadline);
 
   Runtime& runtime_;
   const std::string buffered_path_;

@@ -131,8 +131,8 @@ struct ClusterView::State : ReplicatedState {
   VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
   RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
   RecordSaver volume_saver{runtime, "volumes", kTopologySaveInterval, [this] { return EncodeToString(saved_volumes); }};
-  RecordSaver witness_saver{runtime, "witness", kWitnessSaveInterval, [this] { return EncodeToString(witness_record); },
-                            RecordSaver::Method::kAlternate};
+  RecordSaver witness_saver{runtime, kWitnessRecordPath, kWitnessSaveInterval,
+                            [this] { return EncodeToString(witness_record); }, RecordSaver::Method::kAlternate};
   TaskGroup tasks;
   CallReceiver<State> receiver{runtime, *this};
 };
