@@ -258,11 +258,19 @@ bool Replicator::HasQuorumReportedLowSpace(bool is_own_space_low) const {
 }
 
 bool Replicator::IsStoreRedundant(NodeId node) const {
-  return HasQuorum(log_.membership(), [&](const Replica& voter) {
-    if (voter.node == self_) return true;
-    const Follower& follower = *FindFollower(voter.node);
-    return voter.node != node && IsCaughtUp(follower) && !follower.is_receiving_snapshot;
-  });
+  // A member with a new disk counts too, because it gets its vote back only by a commit that may need `node`.
+  const auto has_current_store = [&](const Replica& member) {
+    if (member.node == self_) return true;
+    const Follower& follower = *FindFollower(member.node);
+    return member.node != node && IsResponsive(follower) && !follower.needs_snapshot &&
+           !follower.is_receiving_snapshot && follower.durable_index >= caught_up_index_;
+  };
+  const Membership& membership = log_.membership();
+  // Two voters survive the loss of neither, so a learner's store is then worth as much as a voter's.
+  if (std::ranges::count(membership, true, &Replica::is_voter) == 2) {
+    return std::ranges::count_if(membership, has_current_store) >= 2;
+  }
+  return HasQuorum(membership, has_current_store);
 }
 
 }  // namespace rowan

@@ -247,3 +247,21 @@ def test_xattr_can_be_removed_from_full_disks(create_limited_cluster):
     wait_until(is_growth_refused, "the disks count as full")
     os.removexattr(directory / "0", XATTR_NAME)
     assert XATTR_NAME not in os.listxattr(directory / "0")
+
+
+def test_follower_without_room_for_two_maps_catches_up_after_the_loss_of_another_disk(create_limited_cluster):
+    cluster, directory, disks = create_limited_cluster(1024 * MIB)
+    create_files(directory, range(2500))
+    wiped_name, lagging_name = sorted(disks.keys() - {cluster.get_leader("files")})
+    cluster.stop_node(lagging_name)
+    # These entries exceed the leader's log, so the stopped server needs a snapshot.
+    create_files(directory, range(2500, 3100))
+    limit_free_space(disks[lagging_name], 140 * MIB)
+    cluster.kill_nodes(wiped_name)
+    shutil.rmtree(disks[wiped_name] / "data")
+    (disks[wiped_name] / "data").mkdir()
+    cluster.start_node(lagging_name)
+    cluster.start_node(wiped_name)
+    cluster.wait_until_healthy(TIMEOUT)
+    create_file(directory, 3100)
+    verify_files(directory, range(0, 3101, 100))

@@ -155,3 +155,21 @@ def test_full_meta_disks_keep_a_deleted_snapshot_that_has_few_records(create_lim
         consume_headroom(disk)
     wait_until(lambda: "monday" not in list_deleted_snapshots(cluster), "monday is purged", 120)
     assert list_deleted_snapshots(cluster) == {"sunday"}
+
+
+@pytest.mark.xfail(reason="meta10-2: bytes that two deleted snapshots share count twice", raises=AssertionError)
+def test_full_stores_keep_deleted_snapshots_of_a_growing_file_that_was_copied(create_mounted_cluster):  # noqa: F811
+    cluster, directory = create_mounted_cluster(3, "100M")
+    names = ["monday", "tuesday"]
+    for seed, name in enumerate(names):
+        with (directory / "log").open("ab") as file:
+            file.write(generate_data(seed, 1000))
+        cluster.run("snapshot", "create", "files", name)
+    with (directory / "log").open("r+b") as source, (directory / "copy").open("wb") as target:
+        os.copy_file_range(source.fileno(), target.fileno(), 2000)
+        source.truncate(0)
+    for name in names:
+        cluster.run("snapshot", "delete", "files", name)
+    with pytest.raises(OSError, match="No space"):
+        write_files(directory, 200)
+    assert list_deleted_snapshots(cluster) == set(names)
