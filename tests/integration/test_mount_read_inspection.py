@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import ctypes
-import errno
 import fcntl
 import mmap
 import os
@@ -148,10 +147,8 @@ def mount_without_query(cluster, *options):
         return cluster.mount("shots", *options)
 
 
-@pytest.mark.parametrize("flags, may_fail", [(0, False), (os.O_DIRECT, True), pytest.param(
-    os.O_DIRECT, False, marks=pytest.mark.xfail(reason="client9-4: the search for an O_DIRECT read times out after 5 s",
-                                                raises=AssertionError, strict=False))])
-def test_read_into_a_mapping_is_saved_or_refused_beside_a_long_mmap(shots_cluster, flags, may_fail):
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT])
+def test_read_into_a_mapping_is_saved_beside_a_long_mmap(shots_cluster, flags):
     source_mount = mount_without_query(shots_cluster)
     target_mount = shots_cluster.mount("shots")
     target_path = target_mount.path / "target"
@@ -174,9 +171,8 @@ def test_read_into_a_mapping_is_saved_or_refused_beside_a_long_mmap(shots_cluste
                 stack.enter_context(pause_mount(target_mount))
             time.sleep(6)
         result = int(reader.stdout.readline())
-    if not (may_fail and result == -errno.EINTR):
-        assert result == PAGE
-        assert (source_mount.path / "target").read_bytes() == CONTENT[:PAGE]
+    assert result == PAGE
+    assert (source_mount.path / "target").read_bytes() == CONTENT[:PAGE]
 
 
 @pytest.mark.parametrize("has_query", [True, False], ids=["query", "no-query"])

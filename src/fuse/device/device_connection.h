@@ -53,6 +53,13 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
     bool is_submitter = false;  // A read with O_DIRECT has since had an unknown buffer.
   };
 
+  // A StoreInReadBuffer call in progress.
+  struct BufferTask {
+    TimePoint start_time;
+    bool is_storing = false;
+    bool is_outdated = false;  // A reply during its search may have ended the call that the search has seen.
+  };
+
   bool IsNodeCached(uint64_t node) override;
   Status Mount();
   void Unmount();
@@ -82,6 +89,9 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   bool IsKnownToLackMappings(pid_t thread_id, uint64_t epoch);
   Task<> StoreInReadBuffer(DirectRead read, BufferList data, uint64_t epoch,
                            std::shared_ptr<std::atomic<bool>> is_cancelled, Future<Result<bool>> result);
+  // For a search that begins now. Zero if `read` must be refused at once.
+  Duration GetSearchTimeout(const DirectRead& read) const;
+  std::shared_ptr<Semaphore> GetProcessStoreSlots(pid_t thread_id);
   // Returns true if a worker will write the reply `parts`.
   bool TryDeferReadReply(const Request& request, std::span<const iovec> parts);
   Task<> WriteReadReply(RequestSlot& request, std::string reply, bool precedes_drops);
@@ -104,8 +114,10 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   bool has_mapped_files_ = false;
   uint64_t announcement_count_ = runtime_.GetRandom();  // A successor must not repeat an epoch.
   LruCache<pid_t, ReaderState> readers_{kMaxReaderCount};
-  uint64_t private_read_id_ = 0;             // Of the last READ whose buffer lies in no mapping of a live file.
-  std::multiset<pid_t> storing_thread_ids_;  // Of the StoreInReadBuffer calls in progress.
+  uint64_t private_read_id_ = 0;  // Of the last READ whose buffer lies in no mapping of a live file.
+  std::map<pid_t, std::list<BufferTask>> thread_tasks_;  // Oldest first. No list is empty.
+  std::map<pid_t, std::weak_ptr<Semaphore>> process_store_slots_;
+  std::multiset<pid_t> replying_thread_ids_;  // Of the deferred replies that no longer wait for stores.
   uint64_t deferred_reply_count_ = 0;
   std::set<uint64_t> unwritten_reply_numbers_;
   WaitQueue reply_written_;

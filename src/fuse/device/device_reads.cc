@@ -19,8 +19,11 @@ namespace {
 
 // After it, the read is refused. A search can wait for another thread's mmap, which saves one dirty page per commit.
 constexpr Duration kBufferSearchTimeout = 120s;
-// With O_DIRECT, waiting reads may fill the kernel's background queue, which the writes of those pages need.
+// Asynchronous reads that wait may fill the kernel's background queue, which the writes of those pages need. So this
+// timeout applies beyond the next two limits, whose sum is far below that queue's length.
 constexpr Duration kAsynchronousSearchTimeout = 5s;
+constexpr size_t kMaxWaitingThreadCount = 128;
+constexpr size_t kMaxWaitingReadCount = 128;
 // The locks of ConnectionWatchdog have smaller offsets.
 constexpr off_t kFirstLockOffset = (off_t{1} << 62) + 1;
 constexpr off_t kLockBytesPerDevice = off_t{1} << 29;
@@ -125,31 +128,73 @@ Task<Result<bool>> DeviceConnection::SecureReadBuffer(DirectRead read, BufferLis
   co_return co_await result.Get();
 }
 
+// A synchronous call has one request at a time, so a thread with several has asynchronous reads.
+Duration DeviceConnection::GetSearchTimeout(const DirectRead& read) const {
+  const auto tasks = thread_tasks_.find(read.thread_id);
+  if (tasks == thread_tasks_.end()) {
+    return read.may_be_asynchronous && thread_tasks_.size() >= kMaxWaitingThreadCount ? kAsynchronousSearchTimeout
+                                                                                      : kBufferSearchTimeout;
+  }
+  if (buffer_tasks_.size() < kMaxWaitingReadCount) return kBufferSearchTimeout;
+  // Otherwise the repetitions of refused reads would fill the queue again, once for each dirty page.
+  const bool is_blocked = runtime_.Now() - tasks->second.front().start_time >= kAsynchronousSearchTimeout;
+  return is_blocked ? Duration::zero() : kAsynchronousSearchTimeout;
+}
+
+// A store waits for its process's mmap_lock without a timeout, so one process must not take all of `store_slots_`.
+std::shared_ptr<Semaphore> DeviceConnection::GetProcessStoreSlots(pid_t thread_id) {
+  std::erase_if(process_store_slots_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Semaphore>& entry = process_store_slots_[inspector_.FindProcess(thread_id)];
+  std::shared_ptr<Semaphore> slots = entry.lock();
+  if (!slots) entry = slots = std::make_shared<Semaphore>(kMaxBufferTaskCount / 2);
+  return slots;
+}
+
 Task<> DeviceConnection::StoreInReadBuffer(DirectRead read, BufferList data, uint64_t epoch,
                                            std::shared_ptr<std::atomic<bool>> is_cancelled,
                                            Future<Result<bool>> result) {
   const uint64_t request_id = current_task_context;
-  const auto position = storing_thread_ids_.insert(read.thread_id);
+  const Duration timeout = GetSearchTimeout(read);
+  if (timeout == Duration::zero()) co_return result.Set(MakeError(ErrorCode::kInterrupted));
+  std::list<BufferTask>& tasks = thread_tasks_[read.thread_id];
+  const auto task = tasks.insert(tasks.end(), {.start_time = runtime_.Now()});
+  const auto finish = [&](Result<bool> value) {
+    tasks.erase(task);
+    if (tasks.empty()) thread_tasks_.erase(read.thread_id);
+    result.Set(std::move(value));
+  };
   const ReaderState* const state = readers_.Find(read.thread_id);
   const bool reads_maps = state == nullptr || runtime_.Now() >= state->inspection_time + kMinMapsInterval ||
                           (read.may_be_asynchronous && !state->has_mappings);
-  const std::optional<BufferSearch> search = co_await inspector_.InspectMemory(
-      read.thread_id, read.may_be_asynchronous ? kAsynchronousSearchTimeout : kBufferSearchTimeout,
-      std::bind_front(SearchBuffer, read, data.size(), supervisor_.mount().device.get(),
-                      supervisor_.mount().device_number, reads_maps));
-  // The mmap that has blocked the search may drop the buffer's pages, on a mount whose drops PinnedPages does not see.
-  if (!search) {
-    storing_thread_ids_.erase(position);
-    co_return result.Set(MakeError(ErrorCode::kInterrupted));
-  }
+  std::optional<BufferSearch> search;
+  do {
+    task->is_outdated = false;
+    search = co_await inspector_.InspectMemory(
+        read.thread_id, timeout,
+        std::bind_front(SearchBuffer, read, data.size(), supervisor_.mount().device.get(),
+                        supervisor_.mount().device_number, reads_maps));
+    // The mmap that has blocked the search may drop the buffer's pages, on a mount whose drops PinnedPages does not
+    // see.
+    if (!search || *is_cancelled) co_return finish(MakeError(ErrorCode::kInterrupted));
+    if (!search->parts || search->parts->empty()) break;
+    while (replying_thread_ids_.contains(read.thread_id)) co_await reply_written_.Wait();
+    // The repetitions end, because a thread sends no further request while it waits in a read call.
+  } while (task->is_outdated);
   const auto& parts = search->parts;
   const bool is_submitter = read.may_be_asynchronous && !parts;
+  // As after a timeout.
+  if (is_submitter && runtime_.Now() - task->start_time >= kAsynchronousSearchTimeout) {
+    co_return finish(MakeError(ErrorCode::kInterrupted));
+  }
   if (reads_maps || is_submitter) {
     readers_.Insert(read.thread_id, {epoch, runtime_.Now(), search->has_mappings, is_submitter});
   }
   if (parts && parts->empty()) private_read_id_ = request_id;
   bool is_secured = parts && parts->empty();
   if (parts && !parts->empty()) {
+    task->is_storing = true;
+    const std::shared_ptr<Semaphore> process_slots = GetProcessStoreSlots(read.thread_id);
+    const Semaphore::Permit process_permit = co_await process_slots->Acquire();
     const Semaphore::Permit permit = co_await store_slots_.Acquire();
     ++refresh_count_;
     is_secured = co_await CallOnWorker(runtime_, [read, parts, bytes = data.Flatten(), is_cancelled] {
@@ -160,8 +205,7 @@ Task<> DeviceConnection::StoreInReadBuffer(DirectRead read, BufferList data, uin
     });
     --refresh_count_;
   }
-  storing_thread_ids_.erase(position);
-  result.Set(is_secured);
+  finish(is_secured);
 }
 
 // The kernel locks the pages of an asynchronous read within the write of any reply, and a drop holds such a lock while
@@ -175,7 +219,7 @@ bool DeviceConnection::TryDeferReadReply(const Request& request, std::span<const
     return (thread_id != 0 || (read->flags & O_DIRECT) != 0) && request.header.unique != private_read_id_ &&
            !IsKnownToLackMappings(thread_id, ReadMappingEpoch());
   };
-  if (!storing_thread_ids_.contains(thread_id) && !(may_lock_pages() && CanStartThread())) return false;
+  if (!thread_tasks_.contains(thread_id) && !(may_lock_pages() && CanStartThread())) return false;
   std::string reply;
   for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
   buffer_tasks_.Spawn(WriteReadReply(RequestSlot::FromMessage(request.message), std::move(reply),
@@ -186,17 +230,27 @@ bool DeviceConnection::TryDeferReadReply(const Request& request, std::span<const
 Task<> DeviceConnection::WriteReadReply(RequestSlot& request, std::string reply, bool precedes_drops) {
   const uint64_t number = ++deferred_reply_count_;
   if (precedes_drops) unwritten_reply_numbers_.insert(number);
-  // The thread must not leave its call while a store to that call's buffer is in progress.
+  // The thread must not leave its call while a store to that call's buffer is in progress. A search is repeated
+  // instead: it can last as long as an mmap, and all notifications may be waiting for this reply.
   const auto thread_id = static_cast<pid_t>(request.header.pid);
-  for (int count = 1; storing_thread_ids_.contains(thread_id); ++count) {
+  const auto is_storing = [&] {
+    const auto tasks = thread_tasks_.find(thread_id);
+    return tasks != thread_tasks_.end() && std::ranges::any_of(tasks->second, &BufferTask::is_storing);
+  };
+  for (int count = 1; is_storing(); ++count) {
     constexpr int kPollsPerSignalCheck = 100;
     if (count % kPollsPerSignalCheck == 0 && (inspector_.FindSignals(thread_id) >> (SIGKILL - 1) & 1) != 0) break;
     co_await runtime_.Sleep(ThreadProgress::kPollInterval);
   }
+  const auto position = replying_thread_ids_.insert(thread_id);
   const Semaphore::Permit permit = co_await reply_slots_.Acquire();
   co_await runtime_.RunBlocking([device = supervisor_.mount().device.get(), reply = std::move(reply)] {
     WriteWithPrivateDescriptors(device, reply);
   });
+  replying_thread_ids_.erase(position);
+  if (const auto tasks = thread_tasks_.find(thread_id); tasks != thread_tasks_.end()) {
+    for (BufferTask& task : tasks->second) task.is_outdated = true;
+  }
   slots_->Free(request);
   unwritten_reply_numbers_.erase(number);
   reply_written_.NotifyAll();
