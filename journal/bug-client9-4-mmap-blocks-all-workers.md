@@ -15,4 +15,4 @@
 - **Not changed:** the inspections of split calls before Linux 6.13, and that of a locked file's page fault, can wait for the same lock.
 - **Test:** `test_long_mmap_fails_no_read_of_its_process_and_stalls_no_other`, with and without the query. It has no truncation, because
   a failure would then hang the machine's `ps`; it shows that a worker stays free.
-  Also `test_read_into_a_mapping_is_saved_or_refused_beside_a_long_mmap`, whose last case is the expected failure for that EINTR.
+  Also `test_read_into_a_mapping_is_saved_beside_a_long_mmap`. The fix of read10-3 has since narrowed that EINTR, and has its expected failure.
