@@ -14,9 +14,10 @@ KEEPS_LOCK = pytest.mark.xfail(reason="lock7-1: the kernel does not report that 
 TRY_LOCK_STATEMENT = "fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)"
 
 
-def start_lock_wait(cluster, has_duplicate):
+def start_lock_wait(cluster, has_duplicate, waiter_mount=None):
     """Returns the holder, and a process of another host whose second thread waits for the lock."""
-    holder, waiter = (FileUser(cluster.mount("shots").path / "lock") for _ in range(2))
+    holder = FileUser(cluster.mount("shots").path / "lock")
+    waiter = FileUser((waiter_mount or cluster.mount("shots")).path / "lock")
     holder.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_EX)")
     if has_duplicate:
         waiter.run_statement("duplicate = os.dup(descriptor)")
@@ -47,3 +48,18 @@ def test_waiter_gets_its_lock_after_the_close_of_a_duplicate(shots_cluster):
     holder.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN)")
     assert waiter.run_statement("call.result()") == 0
     assert holder.run_statement(TRY_LOCK_STATEMENT) == errno.EAGAIN
+
+
+@pytest.mark.parametrize("closed_name, expected_errno, probe_errno",
+                         [("descriptor", errno.EBADF, 0), ("duplicate", 0, errno.EAGAIN)])
+def test_waiter_has_the_lock_only_if_it_succeeds_after_a_takeover(shots_cluster, closed_name, expected_errno,
+                                                                  probe_errno):
+    mount = shots_cluster.mount("shots")
+    holder, waiter = start_lock_wait(shots_cluster, has_duplicate=True, waiter_mount=mount)
+    waiter.run_statement(f"os.close({closed_name})")
+    mount.start()
+    # The successor has repeated the waiter's request before it gets this one.
+    assert FileUser(mount.path / "lock").run_statement(TRY_LOCK_STATEMENT) == errno.EAGAIN
+    holder.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN)")
+    assert waiter.run_statement("call.result()") == expected_errno
+    assert holder.run_statement(TRY_LOCK_STATEMENT) == probe_errno

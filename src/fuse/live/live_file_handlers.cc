@@ -399,6 +399,7 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
   if (lock.type != LockType::kExclusive && open_file->is_page_cached()) {
     co_await InvalidatePages(node);
   }
+  bool needs_inspection = !lock.is_flock && waiter->thread_id != 0;
   while (true) {
     if (waiter->is_descriptor_closed && lock.type != LockType::kUnlocked) co_return ReplyError(request, EBADF);
     const Status status = co_await open_file->SetLock(lock, handle);
@@ -414,6 +415,10 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
       co_return ReplySuccess(request);
     }
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
+    // The descriptor's FLUSH may have preceded this request, or have gone to a predecessor.
+    if (std::exchange(needs_inspection, false)) {
+      if (co_await inspector().IsLockDescriptorClosed(waiter->thread_id)) waiter->is_descriptor_closed = true;
+    }
     ROWAN_CO_RETURN_IF_ERROR(co_await connection().RunInterruptibly(
         open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; })));
   }
