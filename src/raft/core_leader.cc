@@ -57,7 +57,10 @@ void RaftCore::AdvanceCommitIndex() {
 void RaftCore::TickLeader() {
   const Duration elapsed = GetTickInterval(config_.options);
   replicator_->Tick(elapsed, commit_index_);
-  if (!replicator_->IsQuorumSpaceLow(host_condition_.is_space_low)) replicator_->RequestSnapshotsForFullDisks();
+  // A snapshot that lacks records must not replace a store that can catch up from the log.
+  if (!host_condition_.lacks_records && !replicator_->IsQuorumSpaceLow(host_condition_.is_space_low)) {
+    replicator_->RequestSnapshotsForFullDisks();
+  }
   if (!replicator_->HasRecentQuorum()) {
     CountEvent("raft_quorum_losses_total");
     return StepDown();

@@ -262,6 +262,8 @@ bool Replicator::IsStoreRedundant(NodeId node) const {
   const auto has_current_store = [&](const Replica& member) {
     if (member.node == self_) return true;
     const Follower& follower = *FindFollower(member.node);
+    // Such a member may know that its store lacks records.
+    if (follower.fitness == Fitness::kUnfit && !follower.is_space_low) return false;
     return member.node != node && IsResponsive(follower) && !follower.needs_snapshot &&
            !follower.is_receiving_snapshot && follower.durable_index >= caught_up_index_;
   };

@@ -203,7 +203,8 @@ Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
     LogInfo("group {}: sending a snapshot at index {} to node {}", config_.id, index, receiver.node);
     SnapshotSender sender(host_.rpc_client, host_.options, state_->observed_store, store_mutex_);
     const auto is_store_redundant = [&] {
-      return core_->is_leader() && core_->replicator().IsStoreRedundant(receiver.node);
+      return core_->is_leader() && !host_.condition.lacks_records &&
+             core_->replicator().IsStoreRedundant(receiver.node);
     };
     status = co_await sender.Send(config_.id, {receiver.node, AddRouteKey(receiver.address, config_.id.value())},
                                   is_store_redundant);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/raft/core_cluster.h"
@@ -119,10 +120,12 @@ TEST(RaftCoreTest, SuccessorOfAStalledLeaderCountsTheVoteOfAMemberWhosePreVoteIs
 }
 
 // Ticks all three nodes, those of `unfit_numbers` with a nearly full disk.
-void TickWithFullDisks(CoreCluster& cluster, const std::set<size_t>& unfit_numbers, Duration duration) {
+void TickWithFullDisks(CoreCluster& cluster, const std::set<size_t>& unfit_numbers, Duration duration,
+                       const std::set<size_t>& damaged_numbers = {}) {
   for (Duration elapsed{}; elapsed < duration; elapsed += GetTickInterval({})) {
     for (const size_t number : {1, 2, 3}) {
-      cluster.GetCore(number).Tick({.is_space_low = unfit_numbers.contains(number)});
+      cluster.GetCore(number).Tick(
+          {.is_space_low = unfit_numbers.contains(number), .lacks_records = damaged_numbers.contains(number)});
     }
     cluster.Deliver();
   }
@@ -158,6 +161,33 @@ TEST(RaftCoreTest, StoreIsRedundantOnlyWhileAQuorumOfOthersHasStores) {
   cluster.Connect({1, 3});
   cluster.Tick({1, 3}, 1s);
   EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
+}
+
+TEST(RaftCoreTest, StoreThatLacksRecordsMakesNoOtherRedundant) {
+  CoreCluster cluster(3);
+  TickWithFullDisks(cluster, {3}, 1s, /*damaged_numbers=*/{2});
+  EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
+}
+
+// Expected failure, meta10-3. A response does not say why its sender is unfit.
+TEST(RaftCoreTest, StoreThatLacksRecordsOnAFullDiskMakesNoOtherRedundant) {
+  CoreCluster cluster(3);
+  TickWithFullDisks(cluster, {2, 3}, 1s, /*damaged_numbers=*/{2});
+  const bool is_redundant = cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_redundant), "is_redundant");
+}
+
+TEST(RaftCoreTest, LeaderThatLacksRecordsSendsNoSnapshotToAFullDisk) {
+  CoreCluster cluster(3);
+  cluster.GetNode(2).is_disk_stalled = true;
+  ASSERT_TRUE(cluster.GetCore(1).Propose(Buffer::Copy("command")).ok());
+  TickWithFullDisks(cluster, {2}, 10s, /*damaged_numbers=*/{1, 3});
+  ASSERT_TRUE(cluster.GetCore(1).is_leader());
+  cluster.GetNode(2).is_disk_stalled = false;
+  cluster.Deliver();
+  cluster.Tick({1, 2, 3}, 1s);
+  // The receiver of a snapshot would not count.
+  EXPECT_TRUE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
 }
 
 TEST(RaftCoreTest, SilentMemberHasNotReportedLowSpace) {
