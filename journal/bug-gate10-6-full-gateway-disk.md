@@ -6,7 +6,7 @@
 - **Cause:** A worker creates its witness files at its first commit. It ignored ENOSPC, and acknowledged the commit.
 - **Fix:** If its flush finds no space, the worker waits until the node's witness record has its points. That record is overwritten
   in place. Creating the files at the start would not help a gateway that starts on a full disk.
-- **Cost:** In that state only, the median 4 KiB write took 74 ms instead of 36 ms (one run each, on a busy machine), and 10 ms once
+- **Cost** (late11-1): In that state only, the median 4 KiB write took 74 ms instead of 36 ms (one run each, on a busy machine), and 10 ms once
   space was free. If the witness record cannot be overwritten either, as on a copy-on-write file system, a commit waits 200 ms.
 - **Test:** `BufferedWitnessTest.AcknowledgedPointsSurvivePowerLossOnAFullDisk`. The original case, on real processes, passed
   6 of 6 runs with the fix and 1 of 3 without it.

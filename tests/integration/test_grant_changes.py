@@ -5,6 +5,7 @@ import fcntl
 import os
 import stat
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -83,6 +84,21 @@ def test_new_root_squash_applies_below_an_open_snapshot_list(shots_cluster, admi
             wait_until(lambda: get_errno((root / "private").read_text) == errno.EACCES, "root is squashed", 30)
             path = f"daily/{name}"
             assert get_errno(lambda: os.close(os.open(path, os.O_RDONLY, dir_fd=descriptor))) == errno.EACCES
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.xfail(reason="late11-2: a detached volume counts as not squashed", raises=AssertionError, strict=False)
+def test_new_root_squash_applies_to_a_snapshot_of_an_idle_volume(shots_cluster, admin_root):
+    shots_cluster.run("snapshot", "create", "shots", "daily")
+    root = shots_cluster.mount("--all", "--idle-timeout", "2s", config=issue_grant(shots_cluster)).path
+    descriptor = os.open(root / "shots/.snapshots/daily", os.O_PATH)
+    try:
+        os.stat("private", dir_fd=descriptor)
+        time.sleep(8)  # Any call that could observe the detachment would end it.
+        set_grant(shots_cluster, "--write", "--root-squash")
+        time.sleep(6)  # A mount has 5 s to learn of a grant.
+        assert get_errno(lambda: os.close(os.open("private", os.O_RDONLY, dir_fd=descriptor))) == errno.EACCES
     finally:
         os.close(descriptor)
 
