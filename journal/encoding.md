@@ -79,7 +79,7 @@ processes. Encoding plus decoding at `-O2`, three runs on a busy machine:
 | Create a volume | 0.23 | 1.2 to 1.3 | 32 | 41 |
 | Status of 178 nodes | 121 to 126 | 559 to 581 | 19,059 | 23,702 |
 
-That is far below the bound, and the build hardly slows: `catalog/admin_handlers.cc` took 19 to 27 s against 20 to 25, and the
+That is far below the bound, and the build hardly slows: `catalog/service/admin_handlers.cc` took 19 to 27 s against 20 to 25, and the
 binary's code grew by 0.8%. Commit 5758af4 reverts it anyway, because nothing was gained for 215 lines, a dependency and a
 second parser of untrusted input:
 
@@ -92,5 +92,5 @@ It becomes worthwhile with an administrative client in another language. The tab
 ## Without Boost.PFR
 
 `src/base/fields.h` counts fields linearly and passes them to a visitor, where Boost.PFR searches from the size of the
-struct and builds tuples. With that change of the codec alone, `meta/shard_service.cc` compiled in 31.8 s of CPU time instead
-of 37.9, and `catalog/admin_handlers.cc` in 25.0 instead of 29.1 (one run each).
+struct and builds tuples. With that change of the codec alone, `meta/shard/shard_service.cc` compiled in 31.8 s of CPU time instead
+of 37.9, and `catalog/service/admin_handlers.cc` in 25.0 instead of 29.1 (one run each).

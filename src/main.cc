@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "cli/mount_helper.h"
+#include "cli/mounts/mount_helper.h"
 
 // Read by jemalloc. A loop allocates for hundreds of requests and then frees for as many, which overflows the default
 // thread cache; and receive chunks should be reused while they are in the CPU's cache (journal/read-path.md). The

@@ -42,13 +42,13 @@ SAFEGUARDS = {
         Edit("src/volume/operations/sessions.cc", "session.exists() && !IsRetryable(result.code())", "false"),
     ],
     "abandoned-sequences": [
-        Edit("src/client/session.cc", "AbandonMutation(sequence, opens_file);", "std::ignore = opens_file;"),
+        Edit("src/client/session/session.cc", "AbandonMutation(sequence, opens_file);", "std::ignore = opens_file;"),
     ],
     "quorum-confirmation": [
         Edit("src/raft/group_runner.cc", "confirmed_round_ < round ||", "(confirmed_round_ < round && false) ||"),
     ],
     "write-lease-suspension": [
-        Edit("src/meta/cut_coordinator.cc", "!suspended_volumes_.contains(mutation.volume)", "true"),
+        Edit("src/meta/snapshots/cut_coordinator.cc", "!suspended_volumes_.contains(mutation.volume)", "true"),
     ],
     "term-poll": [
         Edit("src/gateway/term_poll.cc", "count(reports_, expected)",
@@ -82,10 +82,10 @@ SAFEGUARDS = {
              "sizes.push_back(location.value_or(ObjectLocation()).size);"),
     ],
     "volume-floor": [
-        Edit("src/client/view_reader.h", "floor_ = version;", "std::ignore = version;"),
+        Edit("src/client/read/view_reader.h", "floor_ = version;", "std::ignore = version;"),
     ],
     "release-floor": [
-        return_early("src/client/release_client.cc", "Task<> LoadFloor() {", "co_return"),
+        return_early("src/client/release/release_client.cc", "Task<> LoadFloor() {", "co_return"),
     ],
     "log-fsync": [
         Edit("src/runtime/log_appender.cc", "Durability::kSynced", "Durability::kBuffered"),
@@ -94,7 +94,8 @@ SAFEGUARDS = {
         Edit("src/volume/shard/shard_execution.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
     ],
     "witness-propagation": [
-        Edit("src/catalog/node_monitor.cc", "RecordCommitPoint(status);", "RecordCommitPoint({status.group});"),
+        Edit("src/catalog/topology/node_monitor.cc", "RecordCommitPoint(status);",
+             "RecordCommitPoint({status.group});"),
     ],
     "lease-revocation": [
         return_early("src/lease/lease_grantor.cc", "bool LeaseGrantor::Revoke(LeaseKey key) {", "return false"),
@@ -103,16 +104,17 @@ SAFEGUARDS = {
         Edit("src/lease/lease_authority.cc", "+ kLeaseDuration - predecessor_silence", "- predecessor_silence"),
     ],
     "write-lease-recall": [
-        return_early("src/client/view_reader.cc", "NeedsRecall(SessionId write_lease_holder) const {", "return false"),
+        return_early("src/client/read/view_reader.cc", "NeedsRecall(SessionId write_lease_holder) const {",
+                     "return false"),
     ],
     "revert-lease-revocation": [
-        Edit("src/meta/backup_worker.cc", "phase != volume::RevertPhase::kFinishing", "true"),
+        Edit("src/meta/snapshots/backup_worker.cc", "phase != volume::RevertPhase::kFinishing", "true"),
     ],
     "leases-ended-check": [
-        Edit("src/meta/lease_handover.cc", " && authority->HaveAllLeasesEnded()", ""),
+        Edit("src/meta/shard/lease_handover.cc", " && authority->HaveAllLeasesEnded()", ""),
     ],
     "draining-voter": [
-        Edit("src/meta/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),
+        Edit("src/meta/server/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),
     ],
     "full-log-detection": [
         Edit("src/object_log/object_log.cc", "++exhausted_compaction_count;", "exhausted_compaction_count = 0;"),

@@ -22,7 +22,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 FORMAT_DIRECTORY = REPOSITORY / "specs/formats"
 # Each type, and the header that lists its layouts in earlier releases (src/raft/released_layout.h).
-LOG_ENTRY_TYPES = {"CatalogEntry": "src/catalog/released_layout.h", "ShardCommand": "src/meta/released_layout.h"}
+LOG_ENTRY_TYPES = {"CatalogEntry": "src/catalog/state/released_layout.h",
+                   "ShardCommand": "src/meta/shard/released_layout.h"}
 # The feature versions that have a layout there.
 LAYOUT_VERSIONS = (2, 3)
 # Messages are read by DecodeMessage. Every other function of these names reads from a disk or from retained memory.

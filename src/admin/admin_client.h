@@ -7,8 +7,8 @@
 
 #include "admin/connection.h"
 #include "admin/group_directory.h"
-#include "catalog/names.h"
-#include "client/view_reader.h"
+#include "catalog/state/names.h"
+#include "client/read/view_reader.h"
 #include "rpc/schema/request_id.h"
 #include "rpc/schema/topology.h"
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "admin/connection_options.h"
-#include "client/server_pool.h"
+#include "client/connection/server_pool.h"
 #include "node/client_config.h"
 
 namespace rowan {

@@ -1,6 +1,6 @@
 #include "admin/group_directory.h"
 
-#include "catalog/names.h"
+#include "catalog/state/names.h"
 #include "cluster/topology_change.h"
 
 namespace rowan {

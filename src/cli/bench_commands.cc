@@ -7,7 +7,7 @@
 #include "bench/history_checker.h"
 #include "bench/reports.h"
 #include "cli/commands.h"
-#include "cli/output.h"
+#include "cli/common/output.h"
 #include "rpc/schema/catalog_admin.h"
 
 namespace rowan {

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <variant>
 
-#include "cli/command.h"
+#include "cli/common/command.h"
 
 namespace rowan {
 namespace {

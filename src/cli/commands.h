@@ -1,7 +1,7 @@
 // Every command of the rowan program. Each function is defined in the file of its name.
 #pragma once
 
-#include "cli/command.h"
+#include "cli/common/command.h"
 
 namespace rowan {
 

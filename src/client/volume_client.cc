@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/session_keeper.h"
-#include "client/write_back_cache.h"
+#include "client/session/session_keeper.h"
+#include "client/write_back/write_back_cache.h"
 
 namespace rowan {
 namespace {

@@ -12,8 +12,8 @@
 #include <string>
 #include <vector>
 
-#include "client/mutation_journal.h"
-#include "client/view_reader.h"
+#include "client/read/view_reader.h"
+#include "client/state/mutation_journal.h"
 
 namespace rowan {
 

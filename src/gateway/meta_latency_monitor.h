@@ -1,6 +1,6 @@
 // Compares this gateway's round trips to the meta servers of each cell, and reports one that stays much slower than
 // another, or that loses packets, as it would an unreachable one. That server hands over its groups if most gateways do
-// so (meta/call_relay.h).
+// so (meta/server/call_relay.h).
 //
 // The probes go to the servers' main loops, which run no group, so a leader's load does not delay them.
 #pragma once

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/names.h"
+#include "catalog/state/names.h"
 #include "monitor/metric_set.h"
 #include "monitor/page_assets.h"
 #include "monitor/space_json.h"

@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/log.h"
-#include "catalog/names.h"
+#include "catalog/state/names.h"
 #include "cluster/load_meter.h"
 #include "monitor/metric_set.h"
 #include "node/config_fields.h"

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/names.h"
+#include "catalog/state/names.h"
 #include "node/config_fields.h"
 
 namespace rowan {

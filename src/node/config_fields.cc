@@ -5,7 +5,7 @@
 #include <charconv>
 
 #include "base/quantities.h"
-#include "catalog/names.h"
+#include "catalog/state/names.h"
 
 namespace rowan {
 namespace {

@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "gateway/gateway_server.h"
-#include "meta/meta_server.h"
+#include "meta/server/meta_server.h"
 #include "site/site_server.h"
 #include "store/store_server.h"
 

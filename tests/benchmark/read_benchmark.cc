@@ -6,7 +6,7 @@
 #include <deque>
 #include <filesystem>
 
-#include "client/view_reader.h"
+#include "client/read/view_reader.h"
 #include "node/client_config.h"
 #include "rpc/schema/site.h"
 #include "runtime/cross_loop.h"

@@ -1,8 +1,8 @@
 // Replicas and sites that an earlier release has left without some records, through the upgrade.
 #include <gtest/gtest-spi.h>
 
-#include "client/verification_watcher.h"
-#include "meta/replica_comparer.h"
+#include "client/release/verification_watcher.h"
+#include "meta/checks/replica_comparer.h"
 #include "rpc/schema/cache_group.h"
 #include "rpc/schema/upgrade.h"
 #include "rpc/schema/volume_move.h"

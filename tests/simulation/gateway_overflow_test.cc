@@ -2,7 +2,7 @@
 #include <deque>
 
 #include "bench/data_pattern.h"
-#include "client/release_content.h"
+#include "client/release/release_content.h"
 #include "rpc/schema/site.h"
 #include "simulation/simulated_client.h"
 

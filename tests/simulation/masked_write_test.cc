@@ -1,5 +1,5 @@
 // A masked write keeps the bytes that another host writes between its own.
-#include "client/masked_write.h"
+#include "client/session/masked_write.h"
 
 #include <sys/stat.h>
 

@@ -1,7 +1,7 @@
 // A client host with the production client library, and file operations for the tests that drive it step by step.
 #pragma once
 
-#include "client/release_client.h"
+#include "client/release/release_client.h"
 #include "client/volume_client.h"
 #include "simulation/simulated_cluster.h"
 

@@ -3,7 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "client/cache_group/peer_server.h"
-#include "client/server_list.h"
+#include "client/connection/server_list.h"
 
 namespace rowan {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "client/cache_group/peer_set.h"
 #include "client/cache_group/sharing_policy.h"
-#include "client/release_content.h"
+#include "client/release/release_content.h"
 #include "runtime/cross_loop.h"
 #include "runtime/local_endpoint.h"
 

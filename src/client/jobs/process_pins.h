@@ -15,8 +15,8 @@
 #include "base/ids.h"
 #include "base/lru_cache.h"
 #include "base/status.h"
-#include "client/server_pool.h"
-#include "client/state_file.h"
+#include "client/connection/server_pool.h"
+#include "client/state/state_file.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/spin_mutex.h"
 

@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 #include "rpc/schema/query.h"
 
 namespace rowan {

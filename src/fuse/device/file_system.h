@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "client/view_reader.h"
+#include "client/read/view_reader.h"
 #include "fuse/device/fuse_connection.h"
 #include "fuse/device/replies.h"
 

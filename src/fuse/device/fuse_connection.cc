@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
-#include "client/mutation_journal.h"
+#include "client/state/mutation_journal.h"
 
 namespace rowan {
 namespace {

@@ -12,7 +12,7 @@
 #include <span>
 
 #include "base/lru_cache.h"
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 
 namespace rowan {
 

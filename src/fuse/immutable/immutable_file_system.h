@@ -13,7 +13,7 @@
 #include <array>
 #include <set>
 
-#include "client/directory_cache.h"
+#include "client/release/directory_cache.h"
 #include "fuse/device/file_system.h"
 #include "fuse/immutable/node_id_table.h"
 

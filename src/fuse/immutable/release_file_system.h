@@ -11,8 +11,8 @@
 
 #include "client/jobs/open_releases.h"
 #include "client/jobs/process_pins.h"
-#include "client/release_client.h"
-#include "client/release_prefetcher.h"
+#include "client/release/release_client.h"
+#include "client/release/release_prefetcher.h"
 #include "fuse/device/device_connection.h"
 #include "fuse/immutable/current_links.h"
 #include "fuse/immutable/immutable_file_system.h"

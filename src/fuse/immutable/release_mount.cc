@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "client/cache_group/cache_group.h"
-#include "client/verification_watcher.h"
+#include "client/release/verification_watcher.h"
 #include "fuse/immutable/release_file_system.h"
 
 namespace rowan {

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "client/disk_cache.h"
-#include "client/release_client.h"
+#include "client/release/disk_cache.h"
+#include "client/release/release_client.h"
 #include "fuse/supervisor/mount_point.h"
 #include "fuse/supervisor/supervisor_link.h"
 

@@ -11,7 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/view_reader.h"
+#include "client/read/view_reader.h"
 #include "fuse/device/fuse_connection.h"
 #include "fuse/live/node_map.h"
 

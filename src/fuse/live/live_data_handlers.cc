@@ -5,8 +5,8 @@
 #include <cerrno>
 
 #include "base/log.h"
-#include "client/large_allocation.h"
-#include "client/masked_write.h"
+#include "client/session/large_allocation.h"
+#include "client/session/masked_write.h"
 #include "fuse/live/live_file_system.h"
 #include "rpc/schema/extents_checksum.h"
 

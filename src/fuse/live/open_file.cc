@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/log.h"
-#include "client/session.h"
+#include "client/session/session.h"
 
 namespace rowan {
 namespace {

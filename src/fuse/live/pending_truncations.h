@@ -15,7 +15,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {

@@ -9,7 +9,7 @@
 #include <tuple>
 
 #include "base/lru_cache.h"
-#include "client/view_reader.h"
+#include "client/read/view_reader.h"
 #include "fuse/caller/caller_inspector.h"
 
 namespace rowan {

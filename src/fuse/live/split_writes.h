@@ -6,7 +6,7 @@
 #pragma once
 
 #include "base/lru_cache.h"
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 #include "fuse/caller/caller_inspector.h"
 
 namespace rowan {

@@ -11,7 +11,7 @@
 #include <string>
 
 #include "base/buffer.h"
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/synchronization.h"
 

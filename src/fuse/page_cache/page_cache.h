@@ -18,8 +18,8 @@
 
 #include "base/buffer.h"
 #include "base/lru_cache.h"
-#include "client/retained_memory.h"
-#include "client/view_reader.h"
+#include "client/read/view_reader.h"
+#include "client/state/retained_memory.h"
 #include "fuse/live/node_map.h"
 #include "fuse/page_cache/pending_replies.h"
 #include "runtime/synchronization.h"

@@ -1,7 +1,7 @@
 // A serving process's side of its supervisor (mount_supervisor.h).
 #pragma once
 
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 #include "fuse/supervisor/control_message.h"
 #include "fuse/supervisor/mount_point.h"
 #include "runtime/posix_runtime.h"

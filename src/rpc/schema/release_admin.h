@@ -32,7 +32,7 @@ struct PublishReleaseRequest {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_snapshots = false;  // Whether a named snapshot may contain unfinished files (I17).
-  // The channel's volumes that the release may lack. Never in the log: see catalog/publish_policy.h.
+  // The channel's volumes that the release may lack. Never in the log: see catalog/releases/publish_policy.h.
   std::set<std::string> dropped_volumes;
 };
 

@@ -1,5 +1,5 @@
-// What a mutation means for a cut of its volume, so that a leader can defer it (meta/cut_coordinator.h,
-// meta/volume_drains.h). These functions only read the applied state.
+// What a mutation means for a cut of its volume, so that a leader can defer it (meta/snapshots/cut_coordinator.h,
+// meta/snapshots/volume_drains.h). These functions only read the applied state.
 #pragma once
 
 #include "rpc/schema/mutation.h"

@@ -263,8 +263,8 @@ struct AdvanceMigration {
   LogIndex move_id;  // Of kCancel.
 };
 
-// Each member summarizes its records at this entry (meta/replica_comparer.h). With `are_equal`, the entry records the
-// result instead. Requires feature version 4.
+// Each member summarizes its records at this entry (meta/checks/replica_comparer.h). With `are_equal`, the entry
+// records the result instead. Requires feature version 4.
 struct CompareReplicasCommand {
   using Format = LogEntryFormat;
   using Response = Empty;

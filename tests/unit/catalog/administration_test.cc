@@ -1,5 +1,5 @@
 // Nodes, volumes and access, on a simulated cluster.
-#include "catalog/placement.h"
+#include "catalog/topology/placement.h"
 #include "cluster/topology_change.h"
 #include "rpc/schema/gateway.h"
 #include "unit/catalog/test_cluster.h"

@@ -1,12 +1,12 @@
 // Properties of placement, the cluster layout and the fan-out tree.
-#include "catalog/placement.h"
+#include "catalog/topology/placement.h"
 
 #include <rapidcheck.h>
 
 #include <random>
 
-#include "catalog/cluster_layout.h"
-#include "catalog/fan_out.h"
+#include "catalog/releases/fan_out.h"
+#include "catalog/topology/cluster_layout.h"
 #include "cluster/topology_change.h"
 #include "payload/placement.h"
 #include "unit/catalog/test_cluster.h"

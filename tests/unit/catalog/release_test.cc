@@ -1,5 +1,5 @@
 // Publishing, activation and retirement, on a simulated cluster.
-#include "catalog/snapshot_cut.h"
+#include "catalog/releases/snapshot_cut.h"
 #include "rpc/schema/shard_admin.h"
 #include "unit/catalog/test_cluster.h"
 

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "catalog/placement.h"
+#include "catalog/topology/placement.h"
 #include "rpc/schema/shard.h"
 #include "runtime/synchronization.h"
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "catalog/catalog_commands.h"
+#include "catalog/state/catalog_commands.h"
 #include "simulation/simulated_cluster.h"
 
 namespace rowan {

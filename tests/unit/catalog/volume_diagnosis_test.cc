@@ -1,4 +1,4 @@
-#include "catalog/volume_diagnosis.h"
+#include "catalog/status/volume_diagnosis.h"
 
 #include <gmock/gmock.h>
 

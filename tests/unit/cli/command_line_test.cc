@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "cli/command.h"
-#include "cli/output.h"
-#include "cli/volume_reference.h"
+#include "cli/common/command.h"
+#include "cli/common/output.h"
+#include "cli/common/volume_reference.h"
 
 namespace rowan {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/local_nodes.h"
+#include "cli/cluster/local_nodes.h"
 
 #include <gtest/gtest.h>
 

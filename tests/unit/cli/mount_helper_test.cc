@@ -1,4 +1,4 @@
-#include "cli/mount_helper.h"
+#include "cli/mounts/mount_helper.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "client/disk_cache.h"
+#include "client/release/disk_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/gap_filler.h"
+#include "client/release/gap_filler.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "client/server_pool.h"
+#include "client/connection/server_pool.h"
 #include "rpc/rpc_server.h"
 #include "simulator/simulator.h"
 

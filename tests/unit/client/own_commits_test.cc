@@ -1,4 +1,4 @@
-#include "client/own_commits.h"
+#include "client/session/own_commits.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/prefetch_sources.h"
+#include "client/release/prefetch_sources.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/read_cache.h"
+#include "client/read/read_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // ReleaseClient against a site that answers whatever the test sets, as a defective one might.
-#include "client/release_client.h"
+#include "client/release/release_client.h"
 
 #include <gmock/gmock.h>
 

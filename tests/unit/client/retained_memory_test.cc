@@ -1,4 +1,4 @@
-#include "client/retained_memory.h"
+#include "client/state/retained_memory.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

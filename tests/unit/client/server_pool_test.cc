@@ -1,4 +1,4 @@
-#include "client/server_pool.h"
+#include "client/connection/server_pool.h"
 
 #include <gtest/gtest.h>
 

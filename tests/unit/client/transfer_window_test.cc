@@ -1,4 +1,4 @@
-#include "client/transfer_window.h"
+#include "client/connection/transfer_window.h"
 
 #include <gtest/gtest.h>
 

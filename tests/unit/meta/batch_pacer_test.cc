@@ -1,4 +1,4 @@
-#include "meta/batch_pacer.h"
+#include "meta/shard/batch_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "meta/call_relay.h"
+#include "meta/server/call_relay.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "meta/compaction_pacer.h"
+#include "meta/reclamation/compaction_pacer.h"
 
 #include <gtest/gtest.h>
 

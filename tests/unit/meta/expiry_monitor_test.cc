@@ -1,4 +1,4 @@
-#include "meta/expiry_monitor.h"
+#include "meta/shard/expiry_monitor.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 
 #include <sys/stat.h>
 
-#include "meta/shard.h"
+#include "meta/shard/shard.h"
 #include "unit/cluster/scripted_cluster.h"
 
 namespace rowan {

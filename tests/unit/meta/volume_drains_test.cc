@@ -1,4 +1,4 @@
-#include "meta/volume_drains.h"
+#include "meta/snapshots/volume_drains.h"
 
 #include "unit/meta/leader_test.h"
 

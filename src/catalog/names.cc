@@ -1,7 +1,0 @@
-#include "catalog/names.h"
-
-namespace rowan {
-
-std::string GetGroupName(GroupId group) { return group == kCatalogGroup ? "catalog" : fmt::format("shard-{}", group); }
-
-}  // namespace rowan

@@ -1,0 +1,145 @@
+#include "catalog/releases/staging_controller.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "catalog/releases/fan_out.h"
+#include "catalog/service/keyed_tasks.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+void StagingController::Reset() {
+  reports_.clear();
+  majority_times_.clear();
+}
+
+std::vector<NodeId> StagingController::ListSites(bool includes_dead) const {
+  std::vector<NodeId> sites;
+  for (const auto& [id, node] : replica_.state().topology.nodes) {
+    if (node.kind == NodeKind::kSite && node.state == NodeState::kActive && (node.is_live || includes_dead)) {
+      sites.push_back(id);
+    }
+  }
+  return sites;
+}
+
+bool StagingController::IsStaged(NodeId site, const ReleaseKey& release) const {
+  const auto found = reports_.find(site);
+  return found != reports_.end() && found->second.staged_releases.contains(release);
+}
+
+bool StagingController::IsBlockedByDisk(NodeId site) const {
+  const auto found = reports_.find(site);
+  return found != reports_.end() && found->second.is_disk_unwritable;
+}
+
+std::set<NodeId> StagingController::FindStagedSites(const std::vector<NodeId>& sites, const ReleaseKey& release) const {
+  std::set<NodeId> staged_sites;
+  for (const NodeId site : sites) {
+    if (IsStaged(site, release)) staged_sites.insert(site);
+  }
+  return staged_sites;
+}
+
+SitePlan StagingController::BuildPlan(NodeId site) const {
+  const std::vector<NodeId> live_sites = ListSites(/*includes_dead=*/false);
+  SitePlan plan;
+  for (const auto& [name, channel] : replica_.state().channels) {
+    for (const auto& [number, record] : channel.releases) {
+      PlannedRelease& planned = plan.releases.emplace_back(PlannedRelease{record.release});
+      if (const ReleaseKey key{name, number}; !IsStaged(site, key)) {
+        planned.sources = SelectSources(site, live_sites, FindStagedSites(live_sites, key));
+      }
+    }
+  }
+  plan.digest = ComputeChecksum(EncodeToString(plan.releases)) | 1;
+  return plan;
+}
+
+Task<Result<SitePlan>> StagingController::HandleSyncSite(const PeerIdentity&, SyncSiteRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  const auto& nodes = replica_.state().topology.nodes;
+  if (const auto node = nodes.find(request.site); node == nodes.end() || node->second.kind != NodeKind::kSite) {
+    co_return MakeError(ErrorCode::kNotFound, "the cluster has no site with the id {}", request.site);
+  }
+  SiteReport report{{request.staged_releases.begin(), request.staged_releases.end()},
+                    std::move(request.progress),
+                    request.is_disk_unwritable,
+                    std::move(request.incomplete_releases)};
+  if (report.staged_releases != reports_[request.site].staged_releases || report.is_disk_unwritable) {
+    replica_.changed().NotifyAll();
+  }
+  reports_[request.site] = std::move(report);
+
+  const TimePoint deadline = replica_.GetLongPollDeadline(request.max_wait);
+  while (BuildPlan(request.site).digest == request.known_digest) {
+    if (!co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline)) co_return SitePlan{request.known_digest};
+    ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  }
+  // The site drops what the plan omits, so it must not come from a deposed leader.
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  co_return BuildPlan(request.site);
+}
+
+std::vector<SiteReleaseStatus> StagingController::GetSiteStatuses(const ReleaseKey& release) const {
+  std::vector<SiteReleaseStatus> statuses;
+  for (const NodeId site : ListSites(/*includes_dead=*/true)) {
+    const NodeInfo& node = replica_.state().topology.nodes.at(site);
+    SiteReleaseStatus& status =
+        statuses.emplace_back(SiteReleaseStatus{node.name, node.is_live, IsStaged(site, release)});
+    const auto report = reports_.find(site);
+    if (report == reports_.end()) continue;
+    const auto progress = std::ranges::find(report->second.progress, release, &StagingProgress::release);
+    if (progress != report->second.progress.end()) status.progress = *progress;
+    status.lacks_payload = std::ranges::count(report->second.incomplete_releases, release) > 0;
+  }
+  return statuses;
+}
+
+TimePoint StagingController::UpdateActivationTime(const ReleaseKey& release) {
+  const TimePoint now = replica_.runtime().Now();
+  const std::vector<NodeId> live_sites = ListSites(/*includes_dead=*/false);
+  const size_t staged_count = FindStagedSites(live_sites, release).size();
+  // With every site dead, activation would only take the current release away from the first one that returns.
+  if (staged_count == live_sites.size() && (staged_count > 0 || ListSites(/*includes_dead=*/true).empty())) return now;
+  // A site whose disk is unwritable counts towards neither side of the majority.
+  const auto is_awaited = [&](NodeId site) { return !IsStaged(site, release) && !IsBlockedByDisk(site); };
+  const size_t awaited_count = std::ranges::count_if(live_sites, is_awaited);
+  if (staged_count <= awaited_count) {
+    majority_times_.erase(release);
+    return TimePoint::max();
+  }
+  if (awaited_count == 0) return now;
+  return majority_times_.try_emplace(release, now).first->second + replica_.options().straggler_timeout;
+}
+
+Task<> StagingController::ActivateRelease(ReleaseKey release) {
+  if ((co_await replica_.ProposeUntilApplied(ActivateReleaseCommand{release})).ok()) {
+    LogInfo("activated release {} of channel {:?}", release.number, release.channel);
+  }
+  majority_times_.erase(majority_times_.lower_bound({release.channel}), majority_times_.upper_bound(release));
+}
+
+Task<> StagingController::Run() {
+  Runtime& runtime = replica_.runtime();
+  KeyedTasks<ReleaseKey> activations(replica_.changed());
+  while (true) {
+    TimePoint wake_time = runtime.Now() + 1h;
+    for (const auto& [name, channel] : replica_.state().channels) {
+      for (const auto& [number, record] : channel.releases) {
+        if (record.state != ReleaseState::kStaging) continue;
+        const ReleaseKey key{name, number};
+        if (const TimePoint activation_time = UpdateActivationTime(key); activation_time <= runtime.Now()) {
+          activations.SpawnUnlessRunning(key, ActivateRelease(key));
+        } else {
+          wake_time = std::min(wake_time, activation_time);
+        }
+      }
+    }
+    co_await WaitUntil(runtime, replica_.changed(), wake_time);
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,391 @@
+#include "catalog/service/admin_handlers.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "catalog/releases/publish_policy.h"
+#include "catalog/service/audit_log.h"
+#include "catalog/service/publisher_rights.h"
+#include "catalog/status/cluster_status.h"
+#include "catalog/volumes/name_reuse.h"
+#include "cluster/clock_poll.h"
+#include "cluster/topology_change.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kVolumeCreationTimeout = 5s;
+
+// The log entry for each request.
+auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodesCommand>(request); }
+auto MakeCommand(const DrainNodeRequest& request) { return ConvertFields<DrainNodeCommand>(request); }
+auto MakeCommand(const RemoveNodeRequest& request) { return ConvertFields<RemoveNodeCommand>(request); }
+auto MakeCommand(const SetGrantRequest& request) { return ConvertFields<SetGrantCommand>(request); }
+auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<RemoveGrantCommand>(request); }
+auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
+auto MakeCommand(const SetRateLimitRequest& request) { return ConvertFields<SetRateLimitCommand>(request); }
+auto MakeCommand(const CreateVolumeRequest& request) { return ConvertFields<CreateVolumeCommand>(request); }
+auto MakeCommand(const SetRedundancyRequest& request) { return ConvertFields<SetRedundancyCommand>(request); }
+auto MakeCommand(const DeleteVolumeRequest& request) { return ConvertFields<DeleteVolumeCommand>(request); }
+auto MakeCommand(const RestoreVolumeRequest& request) { return ConvertFields<RestoreVolumeCommand>(request); }
+auto MakeCommand(const MoveVolumeRequest& request) { return ConvertFields<MoveVolumeCommand>(request); }
+auto MakeCommand(const RollBackReleaseRequest& request) { return ConvertFields<RollBackReleaseCommand>(request); }
+auto MakeCommand(const SetReleaseHoldRequest& request) { return ConvertFields<SetReleaseHoldCommand>(request); }
+auto MakeCommand(const SetRetentionRequest& request) { return ConvertFields<SetRetentionCommand>(request); }
+auto MakeCommand(const DeleteChannelRequest& request) { return ConvertFields<DeleteChannelCommand>(request); }
+auto MakeCommand(const CancelPublishRequest& request) { return ConvertFields<CancelPublishCommand>(request); }
+auto MakeCommand(const PublishReleaseRequest& request) {
+  return PublishReleaseCommand{request.request_id, request.channel, request.sources, request.unfinished_file_timeout,
+                               request.allows_unfinished_snapshots};
+}
+
+// For RequestOrder: a client, a channel, or a volume or node. Empty for a request that undoes no other.
+template <typename Request>
+std::string GetSubject(const Request& request) {
+  if constexpr (requires { request.grant; }) {
+    return fmt::format("client {:?}", request.grant.client_name);
+  } else if constexpr (requires { request.client_name; }) {
+    return fmt::format("client {:?}", request.client_name);
+  } else if constexpr (requires { request.channel; }) {
+    return fmt::format("channel {:?}", request.channel);
+  } else if constexpr (requires { request.name; }) {
+    return fmt::format("{:?}", request.name);
+  } else {
+    return {};
+  }
+}
+
+template <typename Request>
+void LogRequest(const std::string& caller_name, const Request& request, const Status& result) {
+  LogInfo("audit: {:?} requested: {}; result: {}", caller_name, DescribeRequest(request), result);
+}
+
+// Logs a `refusal` that precedes the proposal, unless the caller will repeat its request. Returns `refusal`.
+template <typename Request>
+Status LogRefusal(const std::string& caller_name, const Request& request, Status refusal) {
+  if (!refusal.ok() && !IsRetryable(refusal.code)) LogRequest(caller_name, request, refusal);
+  return refusal;
+}
+
+}  // namespace
+
+template <typename Request>
+Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (!request.request_id) co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
+  const TimePoint arrival_time = replica_.runtime().Now();
+  std::optional<WallTime> time;
+  if constexpr (std::is_same_v<Request, DeleteVolumeRequest>) {
+    time = co_await GetDeletionTime(replica_.context(), kCatalogGroup);
+    if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion4)) request.volume = VolumeId();
+  }
+  if (const std::string subject = GetSubject(request);
+      !subject.empty() && !replica_.state().requests.outcomes.contains(request.request_id)) {
+    const TimePoint now = replica_.runtime().Now();
+    std::optional<Duration> max_age = peer.max_request_age;
+    if (max_age) *max_age += now - arrival_time;
+    request_order_.SetElectionTime(replica_.serving_start_time());
+    ROWAN_CO_RETURN_IF_ERROR(request_order_.Admit(subject, request.request_id, now, max_age));
+  }
+  const LogIndex topology_version = replica_.state().topology.version;
+  const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name, time);
+  LogRequest(peer.name, request, outcome.status());
+  if (outcome.ok() && replica_.state().topology.version != topology_version) {
+    co_await monitor_.WaitForTopologyPropagation();
+  }
+  co_return outcome;
+}
+
+template <typename Request>
+Task<Result<Empty>> AdminHandlers::HandleMutation(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await ExecuteMutation(peer, std::move(request)));
+  co_return Empty();
+}
+
+template <typename Request>
+Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await ExecuteMutation(peer, request));
+  const TimePoint deadline = replica_.runtime().Now() + kVolumeCreationTimeout;
+  do {
+    const CatalogState& state = replica_.state();
+    // The shard's refusal replaces the outcome.
+    if (const auto found = state.requests.outcomes.find(request.request_id); found != state.requests.outcomes.end()) {
+      ROWAN_CO_RETURN_IF_ERROR(found->second.status);
+    }
+    const auto found = state.volumes.find(outcome.volume);
+    if (found == state.volumes.end()) co_return MakeError(ErrorCode::kStale, "volume {:?} was deleted", request.name);
+    if (found->second.phase != VolumePhase::kCreating) co_return found->second.info;
+  } while (co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline) && replica_.CheckLeadership().ok());
+  co_return MakeError(
+      ErrorCode::kOutcomeUnknown, "volume {:?} will be created once its shard is available{}", request.name,
+      ListDeletionsToRecord(replica_.state(), request.name).empty() ? ""
+                                                                    : ", and that of the deleted volume of that name");
+}
+
+template <typename Request>
+Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Request request) {
+  const Semaphore::Permit permit = co_await publish_mutex_.Acquire();
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  Status refusal = ResolveRequest(replica_.state(), request);
+  if (refusal.ok() && peer.role == Role::kClient) {
+    refusal = AuthorizeSources(replica_.state(), peer.name, request);
+  }
+  if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
+  co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
+}
+
+template <typename Request, NodeState kState>
+Task<Result<Empty>> AdminHandlers::HandleNodeStateChange(const PeerIdentity& peer, Request request) {
+  const Semaphore::Permit permit = co_await node_mutex_.Acquire();
+  Status refusal = co_await CheckNodeMayLeave(replica_, monitor_, request.name, kState);
+  if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
+  if (IsRetryable(refusal.code)) co_return refusal;
+  co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
+}
+
+// Records the id, so that no delayed duplicate can succeed after this refusal; and if this is itself a duplicate of an
+// accepted request, it returns that success. Before feature version 4 it uses a request without a channel or a name,
+// which fails when it applies, but gives a retry the wrong reason.
+template <typename Request>
+Task<Result<Empty>> AdminHandlers::RecordRefusal(const PeerIdentity& peer, Request request, Status refusal) {
+  CatalogCommand command = MakeCommand(Request{request.request_id});
+  if (replica_.state().topology.HasFeatureVersion(kFeatureVersion4) && !IsRetryable(refusal.code)) {
+    command = RecordRefusalCommand{request.request_id, refusal};
+  }
+  const Result<Outcome> outcome = co_await replica_.Propose(std::move(command), peer.name);
+  if (outcome.ok()) co_return Empty();
+  LogRequest(peer.name, request, refusal);
+  co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;
+}
+
+template <typename Request>
+Task<Status> AdminHandlers::PrepareName(const PeerIdentity& peer, Request request, std::string name,
+                                        std::vector<RecordVolumeDeletionRequest> deletions) {
+  if (replica_.state().requests.outcomes.contains(request.request_id)) co_return {};
+  for (const RecordVolumeDeletionRequest& deletion : deletions) {
+    Status refusal = co_await ReleaseName(replica_, monitor_, deletion, name);
+    if (refusal.ok()) continue;
+    const Result<Empty> result = co_await RecordRefusal(peer, request, std::move(refusal));
+    co_return result.status();
+  }
+  co_return {};
+}
+
+Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
+  // A gateway creates mirrors for clients with a mirror grant.
+  if (peer.role != Role::kAdmin && !request.mirror_source) {
+    co_return LogRefusal(
+        peer.name, request,
+        MakeError(ErrorCode::kPermissionDenied, "the role of {:?} permits only the creation of mirrors", peer.name));
+  }
+  request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
+  ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  // The shard controller releases the name. A volume that waits for that cannot be deleted, so a refusal comes first.
+  std::vector<RecordVolumeDeletionRequest> deletions = ListDeletionsToRecord(replica_.state(), request.name);
+  if (!deletions.empty() && !replica_.state().volume_names.contains(request.name) &&
+      !AreGatewaysInformed(replica_, monitor_, deletions.front())) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await PrepareName(peer, request, request.name, std::move(deletions)));
+  }
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Task<Result<VolumeInfo>> AdminHandlers::HandleRestoreVolume(const PeerIdentity& peer, RestoreVolumeRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  const std::string name = request.new_name.empty() ? request.name : request.new_name;
+  ROWAN_CO_RETURN_IF_ERROR(co_await PrepareName(peer, request, name, ListDeletionsToRecord(replica_.state(), request)));
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Task<Result<VolumeInfo>> AdminHandlers::HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(request.redundancy));
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Status AdminHandlers::CheckRedundancy(Redundancy redundancy) const {
+  ROWAN_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (redundancy > Redundancy::kAuto) {
+    return MakeError(ErrorCode::kInvalidArgument, "unknown redundancy {}", static_cast<int>(redundancy));
+  }
+  return {};
+}
+
+Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await ExecuteMutation(peer, std::move(request)));
+  const auto& known_nodes = replica_.state().topology.nodes;
+  std::vector<NodeInfo> nodes;
+  for (const NodeId id : outcome.added_nodes) {
+    const auto found = known_nodes.find(id);
+    if (found == known_nodes.end()) co_return MakeError(ErrorCode::kOutcomeUnknown, "the catalog is being rebuilt");
+    nodes.push_back(found->second);
+  }
+  co_return nodes;
+}
+
+Task<Result<Empty>> AdminHandlers::HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request) {
+  if (request.serial == peer.certificate_serial) {
+    co_return LogRefusal(peer.name, request,
+                         MakeError(ErrorCode::kInvalidArgument,
+                                   "certificate {:?} is the caller's own; revoke it with another", request.serial));
+  }
+  co_return co_await HandleMutation(peer, std::move(request));
+}
+
+Task<Result<Empty>> AdminHandlers::HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  const auto found = replica_.state().volumes.find(request.volume);
+  if (found == replica_.state().volumes.end() || found->second.phase == VolumePhase::kPurging) co_return Empty();
+  const VolumeRecord record = found->second;
+  if (record.phase != VolumePhase::kDeleted || record.deletion_time != request.deletion_time) {
+    co_return MakeError(ErrorCode::kConflict, "volume {:?} has been restored", record.info.name);
+  }
+  const Result<Outcome> outcome =
+      co_await replica_.Propose(BeginVolumePurgeCommand{request.volume, record.deletion_index}, peer.name);
+  LogInfo("audit: {:?} requested: purge deleted volume {:?}; result: {}", peer.name, record.info.name,
+          outcome.status());
+  ROWAN_CO_RETURN_IF_ERROR(outcome);
+  co_return Empty();
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> AdminHandlers::HandleQuery(const PeerIdentity&, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  co_return AnswerQuery(request);
+}
+
+Result<Topology> AdminHandlers::AnswerQuery(const GetTopologyRequest&) const { return replica_.state().topology; }
+
+Result<VolumeInfo> AdminHandlers::AnswerQuery(const LookUpVolumeRequest& request) const {
+  if (!request.volume) return FindActiveVolume(replica_.state(), request.name);
+  const auto found = replica_.state().volumes.find(request.volume);
+  if (found != replica_.state().volumes.end() && found->second.phase == VolumePhase::kActive) return found->second.info;
+  return MakeError(ErrorCode::kStale, "volume {} was deleted", request.volume);
+}
+
+Result<std::optional<GroupId>> AdminHandlers::AnswerQuery(const LocateVolumeRequest& request) const {
+  const auto found = replica_.state().volumes.find(request.volume);
+  return found == replica_.state().volumes.end() ? std::nullopt : std::optional(found->second.info.group);
+}
+
+Result<std::vector<VolumeOverview>> AdminHandlers::AnswerQuery(const ListVolumesRequest& request) const {
+  std::vector<VolumeOverview> volumes;
+  for (const auto& [id, record] : replica_.state().volumes) {
+    if (record.phase == VolumePhase::kActive || (record.phase == VolumePhase::kDeleted && request.includes_deleted) ||
+        (record.phase == VolumePhase::kCreating && request.includes_creating)) {
+      volumes.push_back({record.info, record.creation_time, record.deletion_time});
+    }
+  }
+  std::ranges::sort(volumes, {}, [](const auto& volume) { return std::tie(volume.info.name, volume.creation_time); });
+  return volumes;
+}
+
+Result<std::vector<ChannelOverview>> AdminHandlers::AnswerQuery(const ListChannelsRequest& request) const {
+  std::vector<ChannelOverview> overviews;
+  for (const auto& [name, channel] : replica_.state().channels) {
+    if (channel.releases.empty() || (!request.channel.empty() && name != request.channel)) continue;
+    ChannelOverview overview{name, channel.GetCurrentNumber(), channel.retention_count};
+    for (const auto& [number, record] : channel.releases) {
+      overview.releases.push_back({record.release, record.state, record.publisher, record.rollback_source,
+                                   std::vector(record.holds.begin(), record.holds.end())});
+      if (request.includes_sites) overview.releases.back().sites = staging_.GetSiteStatuses({name, number});
+    }
+    retirement_.AddHostUsage(overview);
+    overviews.push_back(std::move(overview));
+  }
+  if (overviews.empty() && !request.channel.empty()) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} does not exist or has no release", request.channel);
+  }
+  return overviews;
+}
+
+Result<PublishStatus> AdminHandlers::GetPublishStatus(RequestId request_id) const {
+  const CatalogState& state = replica_.state();
+  for (const auto& [key, publish] : state.pending_publishes) {
+    if (publish.request_id != request_id) continue;
+    return PublishStatus{.waiting_reason = publishes_.GetWaitingReason(publish.channel)};
+  }
+  const auto found = state.requests.outcomes.find(request_id);
+  if (found == state.requests.outcomes.end() || (found->second.status.ok() && !found->second.release.number)) {
+    return MakeError(ErrorCode::kNotFound, "there is no publish with the request id {}", request_id.nonce);
+  }
+  if (!found->second.status.ok()) return PublishStatus{.phase = PublishPhase::kFailed, .error = found->second.status};
+  const ReleaseKey& release = found->second.release;
+  const bool is_activated = state.channels.at(release.channel).last_activated_number >= release.number;
+  return PublishStatus{.phase = is_activated ? PublishPhase::kActivated : PublishPhase::kStaging,
+                       .number = release.number,
+                       .sites = staging_.GetSiteStatuses(release)};
+}
+
+Task<Result<PublishStatus>> AdminHandlers::HandleGetPublishStatus(const PeerIdentity&,
+                                                                  GetPublishStatusRequest request) {
+  const TimePoint deadline = replica_.GetLongPollDeadline(request.max_wait);
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(PublishStatus status, GetPublishStatus(request.request_id));
+    if (status.phase >= PublishPhase::kActivated || replica_.runtime().Now() >= deadline) co_return status;
+    co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline);
+    ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  }
+}
+
+template <typename Request, auto kHandler>
+Task<Result<typename Request::Response>> AdminHandlers::HandleForwarded(const PeerIdentity& /*peer*/,
+                                                                        ForwardedRequest<Request> forwarded) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  // A GetPublishStatusRequest has no channel, but a random id that only the publisher knows.
+  if constexpr (requires { forwarded.request.channel; }) {
+    const Status permission = CheckMayPublish(replica_.state(), forwarded.client_name, forwarded.request.channel);
+    if constexpr (requires { DescribeRequest(forwarded.request); }) {
+      ROWAN_CO_RETURN_IF_ERROR(LogRefusal(forwarded.client_name, forwarded.request, permission));
+    } else if (!permission.ok()) {
+      // A publish or rollback begins with this query.
+      LogInfo("audit: {:?} requested: list channel {:?}; result: {}", forwarded.client_name, forwarded.request.channel,
+              permission);
+      co_return permission;
+    }
+  }
+  const PeerIdentity client{forwarded.client_name, Role::kClient};
+  co_return co_await (this->*kHandler)(client, std::move(forwarded.request));
+}
+
+void AdminHandlers::RegisterHandlers() {
+  ServeClockPolls(replica_.context());
+  RpcServer& server = replica_.context().rpc_server;
+  const auto register_queries = [&]<typename... Requests>() {
+    (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);
+  };
+  register_queries.
+  operator()<GetTopologyRequest, LookUpVolumeRequest, LocateVolumeRequest, ListVolumesRequest, ListChannelsRequest>();
+  const auto register_mutations = [&]<typename... Requests>() {
+    (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
+  };
+  register_mutations
+      .operator()<DeleteVolumeRequest, MoveVolumeRequest, SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest,
+                  SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
+  server.Register(this, &AdminHandlers::HandleCreateVolume);
+  server.Register(this, &AdminHandlers::HandleSetRedundancy);
+  server.Register(this, &AdminHandlers::HandleRestoreVolume);
+  server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
+    return CollectClusterStatus(replica_, monitor_, request);
+  });
+  server.Register(this, &AdminHandlers::HandlePublish<PublishReleaseRequest>);
+  server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
+  server.Register(this, &AdminHandlers::HandleAddNodes);
+  server.Register(this, &AdminHandlers::HandleNodeStateChange<DrainNodeRequest, NodeState::kDraining>);
+  server.Register(this, &AdminHandlers::HandleNodeStateChange<RemoveNodeRequest, NodeState::kRemoved>);
+  server.Register(this, &AdminHandlers::HandleRevokeCertificate);
+  server.Register(this, &AdminHandlers::HandleMutation<SetRateLimitRequest>);
+  server.Register(this, &AdminHandlers::HandlePurgeVolume);
+  server.Register(this, &AdminHandlers::HandleGetPublishStatus);
+  const auto register_forwarded = [&]<typename Request, auto kHandler>() {
+    server.Register(this, &AdminHandlers::HandleForwarded<Request, kHandler>);
+  };
+  register_forwarded.operator()<PublishReleaseRequest, &AdminHandlers::HandlePublish<PublishReleaseRequest>>();
+  register_forwarded.operator()<RollBackReleaseRequest, &AdminHandlers::HandlePublish<RollBackReleaseRequest>>();
+  register_forwarded.operator()<CancelPublishRequest, &AdminHandlers::HandleMutation<CancelPublishRequest>>();
+  register_forwarded.operator()<ListChannelsRequest, &AdminHandlers::HandleQuery<ListChannelsRequest>>();
+  register_forwarded.operator()<GetPublishStatusRequest, &AdminHandlers::HandleGetPublishStatus>();
+}
+
+}  // namespace rowan

@@ -1,0 +1,41 @@
+#include "catalog/service/publisher_rights.h"
+
+#include "cluster/grant_table.h"
+
+namespace rowan {
+
+Status CheckMayPublish(const CatalogState& state, const std::string& client_name, const std::string& channel) {
+  if (channel.empty()) {
+    return MakeError(ErrorCode::kPermissionDenied, "pass CHANNEL: only an administrator may list all channels");
+  }
+  const std::optional<Grant> grant = FindGrant(state.topology.grants, client_name, GrantScope::kChannel, channel);
+  if (grant && grant->may_publish) {
+    return {};
+  }
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "client {:?} has no publish grant for channel {:?}; ask an administrator", client_name, channel);
+}
+
+Status AuthorizeSources(const CatalogState& state, const std::string& client_name, PublishReleaseRequest& request) {
+  if (request.sources.empty()) {
+    request.sources.push_back({.volume_name = request.channel});
+  }
+  for (const PublishSource& source : request.sources) {
+    ROWAN_RETURN_IF_ERROR(CheckMayPublishVolume(state.topology.grants, client_name, source.volume_name));
+  }
+  return {};
+}
+
+Status AuthorizeSources(const CatalogState& state, const std::string& client_name,
+                        const RollBackReleaseRequest& request) {
+  const auto channel = state.channels.find(request.channel);
+  if (channel == state.channels.end() || !channel->second.releases.contains(request.number)) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no release {}", request.channel, request.number);
+  }
+  for (const ReleasedVolume& volume : channel->second.releases.at(request.number).release.volumes) {
+    ROWAN_RETURN_IF_ERROR(CheckMayPublishVolume(state.topology.grants, client_name, volume.name));
+  }
+  return {};
+}
+
+}  // namespace rowan

@@ -1,0 +1,342 @@
+// Commands that take a release from publish to retirement. Every attempt's snapshots are accounted for at all times: by
+// a PendingPublish, a ReleaseRecord or a SnapshotCleanup.
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/state/catalog_commands.h"
+#include "catalog/state/names.h"
+#include "rpc/schema/release_history.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxChannels = 4096;
+// Includes deleted channels, whose records keep their release numbers from repeating.
+constexpr size_t kMaxChannelNames = 65536;
+constexpr size_t kMaxVolumesPerRelease = 1024;
+constexpr size_t kMaxReleasesPerChannel = 1024;
+constexpr size_t kMaxPendingPublishes = 256;
+constexpr size_t kMaxSnapshotCleanups = 4096;
+constexpr size_t kMaxHoldsPerRelease = 256;
+constexpr uint32_t kMaxRetentionCount = 256;
+constexpr Duration kMaxUnfinishedFileTimeout = 1h;
+
+Result<ChannelRecord*> FindChannel(CatalogState& state, const std::string& name) {
+  const auto found = state.channels.find(name);
+  if (found == state.channels.end()) return MakeError(ErrorCode::kNotFound, "channel {:?} does not exist", name);
+  return &found->second;
+}
+
+Result<ReleaseRecord*> FindRelease(CatalogState& state, const ReleaseKey& key) {
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(state, key.channel));
+  if (const auto found = channel->releases.find(key.number); found != channel->releases.end()) return &found->second;
+  return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} {}", key.number, key.channel,
+                   key.number && key.number <= channel->last_number ? "has been retired" : "does not exist");
+}
+
+bool IsRollbackSource(const CatalogState& state, const std::string& channel_name, ReleaseNumber number) {
+  return std::ranges::any_of(state.pending_publishes, [&](const auto& entry) {
+    return entry.second.channel == channel_name && entry.second.rollback_source == number;
+  });
+}
+
+// Follows every change of a channel: gives it a new version, and decides which activated releases are retiring.
+void UpdateChannel(ApplyContext& context, const std::string& name) {
+  ChannelRecord& channel = context.state.channels.at(name);
+  channel.version = context.index;
+  uint32_t newer_count = 0;
+  for (auto& [number, record] : std::views::reverse(channel.releases)) {
+    if (number > channel.last_activated_number) continue;
+    const bool is_retained = newer_count++ < channel.retention_count && number > channel.last_deleted_number;
+    if (is_retained || !record.holds.empty() || IsRollbackSource(context.state, name, number)) {
+      record.state = ReleaseState::kActive;
+    } else if (record.state != ReleaseState::kRetiring) {
+      record.state = ReleaseState::kRetiring;
+      record.retiring_version = channel.version;
+    }
+  }
+}
+
+Status CheckChannelCapacity(const CatalogState& state, const std::string& name) {
+  const bool is_new_name = !state.channels.contains(name);
+  size_t channel_count = is_new_name ? state.channels.size() : 0;
+  if (state.topology.feature_version >= kFeatureVersion4) {
+    if (is_new_name && state.channels.size() >= kMaxChannelNames) {
+      return MakeError(ErrorCode::kTooLarge, "the cluster has used {} channel names; reuse that of a deleted channel",
+                       kMaxChannelNames);
+    }
+    std::set<std::string_view> used_names;
+    for (const auto& [index, publish] : state.pending_publishes) used_names.insert(publish.channel);
+    for (const auto& [channel_name, channel] : state.channels) {
+      if (!channel.releases.empty()) used_names.insert(channel_name);
+    }
+    channel_count = used_names.contains(name) ? 0 : used_names.size();
+  }
+  if (channel_count < kMaxChannels) return {};
+  return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} channels", kMaxChannels);
+}
+
+Status EnqueuePublish(ApplyContext& context, PendingPublish publish) {
+  for (const SnapshotSource& source : publish.sources) {
+    ROWAN_RETURN_IF_ERROR(CheckNotMoving(context.state, source.volume.id));
+  }
+  CatalogState& state = context.state;
+  const auto channel = state.channels.find(publish.channel);
+  ROWAN_RETURN_IF_ERROR(CheckChannelCapacity(state, publish.channel));
+  if (channel != state.channels.end() && channel->second.releases.size() >= kMaxReleasesPerChannel) {
+    return MakeError(ErrorCode::kBusy, "channel {:?} already has {} releases that are held, used or not staged",
+                     publish.channel, kMaxReleasesPerChannel);
+  }
+  if (state.pending_publishes.size() >= kMaxPendingPublishes ||
+      state.snapshot_cleanups.size() >= kMaxSnapshotCleanups) {
+    return MakeError(ErrorCode::kBusy, "{} publishes and {} snapshot deletions are waiting; check `rowan status`",
+                     state.pending_publishes.size(), state.snapshot_cleanups.size());
+  }
+  publish.publisher = context.entry.caller_name;
+  publish.attempt = context.index;
+  state.channels.try_emplace(publish.channel);
+  state.pending_publishes[context.index] = publish;
+  UpdateChannel(context, publish.channel);
+  return {};
+}
+
+std::vector<PublishSource> GetDefaultSources(const CatalogState& state, const std::string& channel_name) {
+  const auto channel = state.channels.find(channel_name);
+  if (channel == state.channels.end() || channel->second.releases.empty()) return {{.volume_name = channel_name}};
+  std::vector<PublishSource> sources;
+  for (const ReleasedVolume& volume : channel->second.releases.rbegin()->second.release.volumes) {
+    sources.push_back({.volume_name = volume.name});
+  }
+  return sources;
+}
+
+Result<std::vector<SnapshotSource>> ResolveSources(const CatalogState& state, std::vector<PublishSource> sources) {
+  if (sources.size() > kMaxVolumesPerRelease) {
+    return MakeError(ErrorCode::kTooLarge, "a release has at most {} volumes, not {}", kMaxVolumesPerRelease,
+                     sources.size());
+  }
+  std::ranges::sort(sources, {}, &PublishSource::volume_name);
+  std::vector<SnapshotSource> resolved;
+  for (const PublishSource& source : sources) {
+    ROWAN_ASSIGN_OR_RETURN(VolumeInfo volume, FindActiveVolume(state, source.volume_name));
+    if (!resolved.empty() && resolved.back().volume.id == volume.id) {
+      return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is named twice", volume.name);
+    }
+    if (source.snapshot_name.size() > kMaxNameBytes) {
+      return MakeError(ErrorCode::kNameTooLong, "a snapshot name has at most {} bytes, not {}", kMaxNameBytes,
+                       source.snapshot_name.size());
+    }
+    resolved.push_back({std::move(volume), source.snapshot_name});
+  }
+  return resolved;
+}
+
+void RemoveRelease(ApplyContext& context, const ReleaseKey& key) {
+  const ReleaseRecord record = std::move(context.state.channels.at(key.channel).releases.extract(key.number).mapped());
+  SnapshotCleanup& cleanup = context.state.snapshot_cleanups[record.attempt];
+  cleanup.channel = key.channel;
+  for (const ReleasedVolume& volume : record.release.volumes) cleanup.volumes.push_back(volume.view.volume);
+  UpdateChannel(context, key.channel);
+}
+
+bool HasUnfinishedPublish(const CatalogState& state, const std::string& name) {
+  const ChannelRecord& channel = state.channels.at(name);
+  return channel.releases.upper_bound(channel.last_activated_number) != channel.releases.end() ||
+         std::ranges::any_of(state.pending_publishes, [&](const auto& entry) { return entry.second.channel == name; });
+}
+
+// A restore implies an election. A clock that has stepped back also adds an entry, so that no release precedes its own.
+void RecordHistory(ChannelRecord& channel, const Release& release, Term leader_term) {
+  auto& history = channel.history;
+  if (history.empty() ? !leader_term
+                      : leader_term == channel.history_term && release.creation_time >= history.rbegin()->second) {
+    return;
+  }
+  history[release.number] = release.creation_time;
+  channel.history_term = leader_term;
+  if (history.size() > kMaxHistoryLength) history.erase(history.begin());
+}
+
+auto FindAttempt(CatalogState& state, AttemptId attempt) {
+  return std::ranges::find(state.pending_publishes, attempt, [](const auto& entry) { return entry.second.attempt; });
+}
+
+}  // namespace
+
+Status ApplyCommand(ApplyContext& context, const PublishReleaseCommand& command) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("channel", command.channel));
+  if (command.unfinished_file_timeout < Duration() || command.unfinished_file_timeout > kMaxUnfinishedFileTimeout) {
+    return MakeError(ErrorCode::kInvalidArgument, "the timeout for unfinished files must be 0 to {:g} s, not {:g} s",
+                     ConvertToSeconds(kMaxUnfinishedFileTimeout), ConvertToSeconds(command.unfinished_file_timeout));
+  }
+  Result<std::vector<SnapshotSource>> sources = ResolveSources(
+      context.state, command.sources.empty() ? GetDefaultSources(context.state, command.channel) : command.sources);
+  if (!sources.ok() && command.sources.empty()) {
+    return MakeError(sources.code(), "{}; name the volumes of channel {:?}", sources.status(), command.channel);
+  }
+  ROWAN_RETURN_IF_ERROR(sources);
+  return EnqueuePublish(context, {.request_id = command.request_id,
+                                  .channel = command.channel,
+                                  .sources = *std::move(sources),
+                                  .unfinished_file_timeout = command.unfinished_file_timeout,
+                                  .allows_unfinished_snapshots = command.allows_unfinished_snapshots});
+}
+
+Status ApplyCommand(ApplyContext& context, const RollBackReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, command.channel));
+  ReleaseNumber number = command.number;
+  if (!number) {
+    const auto current = channel->releases.find(channel->GetCurrentNumber());
+    if (current == channel->releases.end() || current == channel->releases.begin()) {
+      return MakeError(ErrorCode::kNotFound, "channel {:?} has no release before the current one", command.channel);
+    }
+    number = std::prev(current)->first;
+  }
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* source, FindRelease(context.state, {command.channel, number}));
+  PendingPublish publish{.request_id = command.request_id, .channel = command.channel, .rollback_source = number};
+  for (const ReleasedVolume& volume : source->release.volumes) {
+    publish.sources.push_back(
+        {.volume = context.state.volumes.at(volume.view.volume).info, .snapshot = volume.view.snapshot});
+  }
+  return EnqueuePublish(context, std::move(publish));
+}
+
+Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command) {
+  const auto found = FindAttempt(context.state, command.attempt);
+  if (found == context.state.pending_publishes.end()) return MakeError(ErrorCode::kConflict);
+  const PendingPublish publish = found->second;
+  SnapshotCleanup& cleanup = context.state.snapshot_cleanups[command.attempt];
+  cleanup = {.channel = publish.channel};
+  for (const SnapshotSource& source : publish.sources) cleanup.volumes.push_back(source.volume.id);
+  if (command.error.ok()) {
+    found->second.attempt = context.index;
+    return {};
+  }
+  context.RecordOutcome(publish.request_id, {command.error});
+  context.state.pending_publishes.erase(found);
+  UpdateChannel(context, publish.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) {
+  const auto found = FindAttempt(context.state, command.attempt);
+  if (found == context.state.pending_publishes.end() || found->second.sources.size() != command.snapshots.size()) {
+    return MakeError(ErrorCode::kConflict);
+  }
+  const PendingPublish publish = std::move(context.state.pending_publishes.extract(found).mapped());
+  ChannelRecord& channel = context.state.channels.at(publish.channel);
+  Release release{.channel = publish.channel, .number = ++channel.last_number, .creation_time = context.entry.time};
+  for (size_t index = 0; index < publish.sources.size(); ++index) {
+    const VolumeInfo& volume = publish.sources[index].volume;
+    release.volumes.push_back({volume.name, {volume.id, command.snapshots[index]}});
+  }
+  RecordHistory(channel, release, command.leader_term);
+  channel.releases[channel.last_number] = {.release = std::move(release),
+                                           .attempt = command.attempt,
+                                           .publisher = publish.publisher,
+                                           .rollback_source = publish.rollback_source};
+  context.RecordOutcome(publish.request_id, {.release = {publish.channel, channel.last_number}});
+  UpdateChannel(context, publish.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, command.release));
+  if (record->state != ReleaseState::kStaging) return MakeError(ErrorCode::kConflict);
+  const ReleaseNumber previous_number =
+      std::exchange(context.state.channels.at(command.release.channel).last_activated_number, command.release.number);
+  if (context.state.topology.HasFeatureVersion(kFeatureVersion4)) record->previous_number = previous_number;
+  UpdateChannel(context, command.release.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const RetireReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* record, FindRelease(context.state, command.release));
+  if (record->state != ReleaseState::kRetiring || record->retiring_version != command.retiring_version) {
+    return MakeError(ErrorCode::kConflict);
+  }
+  RemoveRelease(context, command.release);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command) {
+  context.state.snapshot_cleanups.erase(command.attempt);
+  context.state.move_cleanups.erase(command.attempt);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const SetReleaseHoldCommand& command) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("hold", command.hold_name));
+  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {command.channel, command.number}));
+  if (command.is_held) {
+    // A deleted channel's releases remain until the last host has left them.
+    if (context.state.topology.HasFeatureVersion(kFeatureVersion4) &&
+        command.number <= context.state.channels.at(command.channel).last_deleted_number) {
+      return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has been retired by the channel's deletion",
+                       command.number, command.channel);
+    }
+    if (record->holds.size() >= kMaxHoldsPerRelease) {
+      return MakeError(ErrorCode::kTooLarge, "a release has at most {} holds", kMaxHoldsPerRelease);
+    }
+    record->holds.insert(command.hold_name);
+  } else if (record->holds.erase(command.hold_name) == 0) {
+    return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has no hold {:?}", command.number,
+                     command.channel, command.hold_name);
+  }
+  UpdateChannel(context, command.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const SetRetentionCommand& command) {
+  if (command.retention_count == 0 || command.retention_count > kMaxRetentionCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "the retention count must be 1 to {}, not {}", kMaxRetentionCount,
+                     command.retention_count);
+  }
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, command.channel));
+  channel->retention_count = command.retention_count;
+  UpdateChannel(context, command.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, command.channel));
+  if (!HasUnfinishedPublish(context.state, command.channel)) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no unfinished publish", command.channel);
+  }
+  const Status error = MakeError(ErrorCode::kConflict, "{:?} cancelled the publish of channel {:?}",
+                                 context.entry.caller_name, command.channel);
+  for (const auto& [index, publish] : std::map(context.state.pending_publishes)) {
+    if (publish.channel == command.channel) {
+      std::ignore = ApplyCommand(context, AbandonAttemptCommand{publish.attempt, error});
+    }
+  }
+  while (HasUnfinishedPublish(context.state, command.channel)) {
+    const ReleaseKey key{command.channel, channel->releases.rbegin()->first};
+    for (auto& [request_id, outcome] : context.state.requests.outcomes) {
+      if (outcome.release == key) outcome = {error};
+    }
+    RemoveRelease(context, key);
+  }
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const DeleteChannelCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, command.channel));
+  if (HasUnfinishedPublish(context.state, command.channel)) {
+    return MakeError(ErrorCode::kBusy, "channel {:?} has an unfinished publish; see `rowan release cancel`",
+                     command.channel);
+  }
+  for (const auto& [number, record] : channel->releases) {
+    if (record.holds.empty()) continue;
+    return MakeError(ErrorCode::kBusy, "release {} of channel {:?} has the hold {:?}", number, command.channel,
+                     *record.holds.begin());
+  }
+  channel->last_deleted_number = channel->last_number;
+  if (context.state.topology.feature_version >= kFeatureVersion4) {
+    channel->retention_count = ChannelRecord().retention_count;
+  }
+  UpdateChannel(context, command.channel);
+  return {};
+}
+
+}  // namespace rowan

@@ -1,0 +1,85 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_client.h"
+#include "cli/access/authority.h"
+#include "cli/commands.h"
+#include "cli/common/output.h"
+#include "monitor/status_json.h"
+#include "rpc/schema/catalog_admin.h"
+
+namespace rowan {
+namespace {
+
+struct StatusArguments {
+  bool requires_health = false;
+
+  void Declare(Command& command) {
+    command.AddFlag("--check", requires_health, "Exit with status 1 unless the cluster is healthy");
+  }
+};
+
+// The problems come last, where they stay visible below a long table.
+std::string FormatVerdict(const ClusterStatus& status) {
+  std::string notices;
+  std::string problems;
+  for (const Problem& problem : status.findings) {
+    if (problem.severity == Severity::kNotice) {
+      notices += fmt::format("Note: {}.\n", problem.description);
+    } else {
+      problems += fmt::format("\n- [{}] {}", GetSeverityName(problem.severity), problem.description);
+    }
+  }
+  return notices + (status.is_healthy ? "The cluster is healthy." : "The cluster needs attention:" + problems);
+}
+
+std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version) {
+  Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "VERSION", "USED"}};
+  for (const NodeStatus& node : status.nodes) {
+    const NodeReport& report = node.report;
+    const std::string usage = fmt::format("{} of {}", FormatSize(report.used_bytes), FormatSize(report.capacity_bytes));
+    nodes.push_back({node.info.name, std::string(GetStateName(node)), node.info.address, node.info.failure_domain,
+                     node.has_reported ? report.software_version : "unknown", report.capacity_bytes > 0 ? usage : ""});
+  }
+  Table groups{{"GROUP", "LEADER", "VOTERS", "VOLUMES"}};
+  for (const GroupOverview& group : status.groups) {
+    groups.push_back({GetGroupName(group.info.id),
+                      group.status.leader ? GetNodeNames(status, {group.status.leader}).front() : "none",
+                      fmt::to_string(fmt::join(GetNodeNames(status, group.status.voters), " ")),
+                      group.info.id == kCatalogGroup ? "" : std::to_string(group.volume_count)});
+  }
+  return fmt::format(
+      "{}\n\n{}\n\nThe feature version is {}.\nThe stores use {} of {}, and have room for {} of new data.\n{}",
+      FormatTable(nodes), FormatTable(groups), feature_version, FormatSize(status.used_bytes),
+      FormatSize(status.capacity_bytes), FormatSize(status.available_bytes), FormatVerdict(status));
+}
+
+// The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
+void WarnOfCertificateExpiry(AdminClient& admin) {
+  constexpr Duration kWarningPeriod = 60 * 24h;
+  const std::string& path = admin.connection().config.tls.certificate;
+  const Result<CertificateInfo> certificate = LoadCertificateInfo(path);
+  if (!certificate.ok() || certificate->expiry_time > admin.runtime().GetWallTime() + kWarningPeriod) return;
+  fmt::print(stderr,
+             "Certificate {:?} expires at {}. Renew it, and all others of its age, with `rowan access issue`.\n", path,
+             FormatTime(certificate->expiry_time));
+}
+
+Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+  const FeatureVersion feature_version = admin->topology().feature_version;
+  Json json = ConvertToJson(status);
+  json["feature_version"] = feature_version.value();
+  PrintResult(options, json, FormatStatus(status, feature_version));
+  WarnOfCertificateExpiry(*admin);
+  if (!arguments.requires_health || status.problems.empty()) return {};
+  return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy: {}", status.problems.front());
+}
+
+}  // namespace
+
+void AddStatusCommand(Command& root) {
+  root.AddCommand("status", "Show the cluster's nodes, leaders and capacity, and what needs attention", RunStatus);
+}
+
+}  // namespace rowan

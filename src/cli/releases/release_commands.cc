@@ -1,0 +1,303 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/delegable_client.h"
+#include "cli/commands.h"
+#include "cli/common/output.h"
+#include "cli/common/volume_reference.h"
+#include "cluster/topology_change.h"
+#include "monitor/status_json.h"
+#include "rpc/schema/release_admin.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kProgressInterval = 200ms;
+
+std::string DescribeSite(const SiteReleaseStatus& site) {
+  const StagingProgress& progress = site.progress;
+  if (!site.is_live) return "down";
+  if (!progress.problem.empty()) return progress.problem;
+  if (progress.total_bytes == 0) return "waiting";
+  return fmt::format("{} of {}", FormatSize(progress.staged_bytes), FormatSize(progress.total_bytes));
+}
+
+// "2 of 3 sites (site-1: 4 MiB of 9 MiB)".
+std::string DescribeStaging(const std::vector<SiteReleaseStatus>& sites) {
+  std::vector<std::string> late_sites;
+  for (const SiteReleaseStatus& site : sites) {
+    if (!site.is_staged) {
+      late_sites.push_back(site.site_name + ": " + DescribeSite(site));
+    } else if (site.progress.release.number) {
+      late_sites.push_back(site.site_name + " is still copying payload: " + DescribeSite(site));
+    } else if (site.lacks_payload) {
+      late_sites.push_back(site.site_name + " reads payload that did not fit from the stores");
+    }
+  }
+  const std::string count = fmt::format("{} of {} sites", sites.size() - late_sites.size(), sites.size());
+  return late_sites.empty() ? count : fmt::format("{} ({})", count, fmt::join(late_sites, ", "));
+}
+
+std::vector<std::string> ListVolumeNames(const Release& release) {
+  std::vector<std::string> names;
+  for (const ReleasedVolume& volume : release.volumes) names.push_back(volume.name);
+  return names;
+}
+
+// Adds the volumes of release `number`, and the release that it repeats, to a result. The release is already current,
+// so a failure only leaves them out.
+void AddReleaseContent(AdminClient& admin, const std::string& channel, ReleaseNumber number, Json& json,
+                       std::string& text) {
+  const auto channels = CallDelegable(admin, ListChannelsRequest{channel});
+  if (!channels.ok() || channels->empty()) return;
+  for (const ReleaseOverview& overview : channels->front().releases) {
+    if (overview.release.number != number) continue;
+    json["volumes"] = ListVolumeNames(overview.release);
+    if (overview.rollback_source) json["rollback_of"] = overview.rollback_source.value();
+    text += fmt::format(" It has {}{}.", fmt::join(ListVolumeNames(overview.release), ", "),
+                        overview.rollback_source ? fmt::format(" as in release {}", overview.rollback_source) : "");
+  }
+}
+
+Status FollowPublish(const GlobalOptions& options, AdminClient& admin, RequestId request_id,
+                     const std::string& channel) {
+  ProgressLine progress;
+  for (;;) {
+    const Result<PublishStatus> status = CallDelegable(admin, GetPublishStatusRequest{request_id, kProgressInterval});
+    if (!status.ok()) {
+      return MakeError(status.code(), "{}; the publish continues: see `rowan release status {}`", status.status(),
+                       channel);
+    }
+    if (status->phase == PublishPhase::kFailed) return status->error;
+    if (status->phase == PublishPhase::kActivated) {
+      progress.Update("");
+      Json json{{"channel", channel}, {"release", status->number.value()}, {"sites", ConvertToJson(status->sites)}};
+      std::string text = fmt::format("Published release {} of {}, staged on {}.", status->number, channel,
+                                     DescribeStaging(status->sites));
+      AddReleaseContent(admin, channel, status->number, json, text);
+      PrintResult(options, json, text);
+      return {};
+    }
+    progress.Update(status->phase == PublishPhase::kStaging
+                        ? fmt::format("Release {} is staged on {}", status->number, DescribeStaging(status->sites))
+                        : "Taking snapshots. " + status->waiting_reason);
+  }
+}
+
+struct PublishArguments {
+  std::string channel;
+  std::vector<VolumeReference> volumes;
+  std::vector<std::string> dropped_volumes;
+  Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
+  bool allows_unfinished_snapshots = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel; created if necessary");
+    command.AddParameter(
+        "[VOLUME]", volumes,
+        "Every VOLUME or VOLUME@SNAPSHOT (default: the channel's live volumes, or the one named CHANNEL)");
+    command.AddParameter("--drop VOLUME", dropped_volumes, "Remove this volume from the channel; repeatable");
+    command.AddParameter("--file-timeout SECONDS", unfinished_file_timeout,
+                         "How long to wait for files that are still being written (default 30)");
+    command.AddFlag("--allow-unfinished", allows_unfinished_snapshots,
+                    "Publish each VOLUME@SNAPSHOT even if it contains unfinished files");
+  }
+};
+
+Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  PublishReleaseRequest request{
+      .request_id = admin->CreateRequestId(),
+      .channel = arguments.channel,
+      .unfinished_file_timeout = arguments.unfinished_file_timeout,
+      .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
+      .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()}};
+  for (const VolumeReference& volume : arguments.volumes) {
+    request.sources.push_back({volume.volume_name, volume.snapshot_name});
+  }
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
+  return FollowPublish(options, *admin, request.request_id, arguments.channel);
+}
+
+struct RollbackArguments {
+  std::string channel;
+  std::optional<uint64_t> number;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("[NUMBER]", number, "The release to repeat (default: one further back at each rollback)");
+  }
+};
+
+Status RunRollback(const GlobalOptions& options, const RollbackArguments& arguments) {
+  if (arguments.number == 0) return MakeError(ErrorCode::kNotFound, "release 0 does not exist: numbers start at 1");
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  const RollBackReleaseRequest request{admin->CreateRequestId(), arguments.channel,
+                                       ReleaseNumber(arguments.number.value_or(0))};
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
+  return FollowPublish(options, *admin, request.request_id, arguments.channel);
+}
+
+struct ListArguments {
+  std::string channel;
+
+  void Declare(Command& command) { command.AddParameter("[CHANNEL]", channel, "The channel (default: all)"); }
+};
+
+Status PrintReleases(const GlobalOptions& options, const ListChannelsRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<ChannelOverview> channels, CallDelegable(*admin, request));
+  Json json = Json::array();
+  Table table{{"CHANNEL", "RELEASE", "STATE", "CREATED", "VOLUMES", "HOLDS", "HOSTS"}};
+  if (request.includes_sites) table.back().emplace_back("STAGED ON");
+  for (const ChannelOverview& channel : channels) {
+    for (const ReleaseOverview& overview : channel.releases) {
+      const Release& release = overview.release;
+      const std::vector<std::string> volume_names = ListVolumeNames(release);
+      json.push_back({{"channel", channel.name},
+                      {"release", release.number.value()},
+                      {"state", GetStateName(channel, overview)},
+                      {"creation_time", FormatTime(release.creation_time)},
+                      {"publisher", overview.publisher},
+                      {"volumes", volume_names},
+                      {"holds", overview.holds},
+                      {"host_count", overview.host_count},
+                      {"hosts", overview.host_names}});
+      if (overview.rollback_source) json.back()["rollback_of"] = overview.rollback_source.value();
+      table.push_back({channel.name, std::to_string(release.number.value()), GetStateName(channel, overview),
+                       FormatTime(release.creation_time), fmt::to_string(fmt::join(volume_names, ",")),
+                       fmt::to_string(fmt::join(overview.holds, ",")), std::to_string(overview.host_count)});
+      if (!request.includes_sites) continue;
+      json.back()["sites"] = ConvertToJson(overview.sites);
+      table.back().push_back(DescribeStaging(overview.sites));
+    }
+  }
+  PrintResult(options, json, FormatTable(table));
+  return {};
+}
+
+Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
+  return PrintReleases(options, {.channel = arguments.channel});
+}
+
+Status RunStatus(const GlobalOptions& options, const ListArguments& arguments) {
+  return PrintReleases(options, {.channel = arguments.channel, .includes_sites = true});
+}
+
+struct HoldArguments {
+  std::string channel;
+  uint64_t number = 0;
+  std::string hold_name = "default";
+  bool is_removal = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("NUMBER", number, "The release");
+    command.AddParameter("[NAME]", hold_name, "Distinguishes several holds on one release");
+    command.AddFlag("--remove", is_removal, "Remove the hold");
+  }
+};
+
+Status RunHold(const GlobalOptions& options, const HoldArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetReleaseHoldRequest{admin->CreateRequestId(), arguments.channel,
+                                                                 ReleaseNumber(arguments.number), arguments.hold_name,
+                                                                 !arguments.is_removal}));
+  PrintResult(options,
+              {{"channel", arguments.channel},
+               {"release", arguments.number},
+               {"hold", arguments.hold_name},
+               {"held", !arguments.is_removal}},
+              fmt::format("{} hold {} on release {} of {}.", arguments.is_removal ? "Removed" : "Added",
+                          arguments.hold_name, arguments.number, arguments.channel));
+  return {};
+}
+
+struct RetainArguments {
+  std::string channel;
+  uint32_t retention_count = 0;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("COUNT", retention_count, "From 1 to 256; a new channel keeps 5");
+  }
+};
+
+Status RunRetain(const GlobalOptions& options, const RetainArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(
+      admin->CallCatalog(SetRetentionRequest{admin->CreateRequestId(), arguments.channel, arguments.retention_count}));
+  PrintResult(options, {{"channel", arguments.channel}, {"retention_count", arguments.retention_count}},
+              fmt::format("Channel {} keeps its newest {} releases.", arguments.channel, arguments.retention_count));
+  return {};
+}
+
+struct CancelArguments {
+  std::string channel;
+
+  void Declare(Command& command) { command.AddParameter("CHANNEL", channel, "The channel"); }
+};
+
+Status RunCancel(const GlobalOptions& options, const CancelArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, CancelPublishRequest{admin->CreateRequestId(), arguments.channel}));
+  PrintResult(options, {{"channel", arguments.channel}},
+              fmt::format("Cancelled the unfinished publishes of {}.", arguments.channel));
+  return {};
+}
+
+struct DeleteArguments {
+  std::string channel;
+  bool is_confirmed = false;
+  bool is_forced = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+    command.AddFlag("--force", is_forced, "Delete it even if it is mounted");
+  }
+};
+
+// An empty count proves nothing until the sessions that an earlier leader of the catalog knew have reported or expired.
+Result<uint64_t> CountHosts(AdminClient& admin, const std::string& channel) {
+  constexpr Duration kTimeout = 75s;
+  constexpr Duration kPollInterval = 200ms;
+  Runtime& runtime = admin.runtime();
+  for (const TimePoint deadline = runtime.Now() + kTimeout; runtime.Now() < deadline;) {
+    ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest{channel}));
+    if (channels.empty()) return 0;
+    if (channels.front().host_count > 0 || !channels.front().may_have_unknown_hosts) return channels.front().host_count;
+    admin.runtime().Run(runtime.Sleep(kPollInterval));
+  }
+  return MakeError(ErrorCode::kBusy, "cannot tell whether channel {:?} is mounted; start a site, or pass --force",
+                   channel);
+}
+
+Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const auto count_hosts = [&] { return CountHosts(*admin, arguments.channel); };
+  if (!arguments.is_forced) {
+    ROWAN_RETURN_IF_ERROR(admin->CheckUnmounted(fmt::format("channel {:?}", arguments.channel), count_hosts));
+  }
+  ROWAN_RETURN_IF_ERROR(
+      ConfirmAction(fmt::format("Delete channel {} and all its releases?", arguments.channel), arguments.is_confirmed));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(DeleteChannelRequest{admin->CreateRequestId(), arguments.channel}));
+  PrintResult(options, {{"channel", arguments.channel}},
+              fmt::format("Deleted channel {}. Its releases retire as hosts stop using them.", arguments.channel));
+  return {};
+}
+
+}  // namespace
+
+void AddReleaseCommands(Command& root) {
+  Command& group = root.AddGroup("release", "Publish, inspect and mount read-only releases");
+  group.AddCommand("publish", "Snapshot volumes, stage them on the sites and make them current", RunPublish);
+  group.AddCommand("cancel", "End a channel's publishes that are not current yet", RunCancel);
+  group.AddCommand("list", "List the releases", RunList);
+  group.AddCommand("status", "List the releases with each site's progress", RunStatus);
+  group.AddCommand("hold", "Keep a release beyond the retention count", RunHold);
+  group.AddCommand("rollback", "Publish an earlier release's content under a new number", RunRollback);
+  group.AddCommand("retain", "Set how many releases a channel keeps", RunRetain);
+  group.AddCommand("delete", "Delete a channel that is not mounted", RunDelete);
+}
+
+}  // namespace rowan

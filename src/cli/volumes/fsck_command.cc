@@ -1,0 +1,175 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/affected_files.h"
+#include "admin/object_checker.h"
+#include "cli/commands.h"
+#include "cli/common/output.h"
+#include "rpc/schema/catalog.h"
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/map_check.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxCheckAttemptCount = 10;
+
+struct FsckArguments {
+  std::vector<std::string> volume_names;
+  bool is_quick = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("[VOLUME]", volume_names, "The volumes to check (default: all)");
+    command.AddFlag("--quick", is_quick, "Check that the copies exist, without verifying their checksums");
+  }
+};
+
+Result<std::vector<VolumeInfo>> SelectVolumes(AdminClient& admin, const std::vector<std::string>& names) {
+  std::vector<VolumeInfo> volumes;
+  for (const std::string& name : names) {
+    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), admin.FindVolume(name));
+  }
+  if (!names.empty()) return volumes;
+  ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  for (const VolumeOverview& overview : overviews) volumes.push_back(overview.info);
+  return volumes;
+}
+
+Json ConvertToJson(const VolumeCheckReport& report) {
+  return {{"object_count", report.object_count},
+          {"object_bytes", report.object_bytes},
+          {"stored_count", report.stored_count},
+          {"stored_bytes", report.stored_bytes},
+          {"lost_object_count", report.lost_object_count},
+          {"unreachable_object_count", report.unreachable_object_count},
+          {"under_replicated_object_count", report.under_replicated_object_count},
+          {"damaged_copy_count", report.damaged_copy_count}};
+}
+
+struct FsckReport {
+  VolumeCheckReport total;
+  Json volumes = Json::array();
+  Table table{{"VOLUME", "OBJECTS", "SIZE", "LOST", "UNREACHABLE", "UNDER-REPLICATED", "DAMAGED COPIES"}};
+  std::vector<std::string> affected_files;
+  std::vector<std::string> problems;
+  Status first_failure;
+
+  void AddVolume(const std::string& name, const VolumeCheckReport& report) {
+    total.object_count += report.object_count;
+    total.object_bytes += report.object_bytes;
+    total.stored_count += report.stored_count;
+    total.stored_bytes += report.stored_bytes;
+    total.lost_object_count += report.lost_object_count;
+    total.unreachable_object_count += report.unreachable_object_count;
+    total.under_replicated_object_count += report.under_replicated_object_count;
+    total.damaged_copy_count += report.damaged_copy_count;
+    volumes.push_back({{"name", name}});
+    volumes.back().update(ConvertToJson(report));
+    table.push_back({name, std::to_string(report.object_count), FormatSize(report.object_bytes),
+                     std::to_string(report.lost_object_count), std::to_string(report.unreachable_object_count),
+                     std::to_string(report.under_replicated_object_count), std::to_string(report.damaged_copy_count)});
+  }
+
+  Status GetVerdict() const {
+    if (total.lost_object_count > 0) {
+      return MakeError(ErrorCode::kCorrupt, "{} objects have no intact copy; restore the affected files from a backup",
+                       total.lost_object_count);
+    }
+    if (total.unreachable_object_count > 0) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "{} objects have no intact copy on the stores that answered; start the others and check again",
+                       total.unreachable_object_count);
+    }
+    return first_failure;
+  }
+
+  void Print(const GlobalOptions& options) const {
+    Json json = ConvertToJson(total);
+    json.update({{"affected_files", affected_files}, {"problems", problems}, {"volumes", volumes}});
+    std::vector<std::string> lines{FormatTable(table)};
+    for (const std::string& path : affected_files) lines.push_back(fmt::format("Lost data in {:?}", path));
+    lines.insert(lines.end(), problems.begin(), problems.end());
+    if (GetVerdict().ok()) {
+      lines.emplace_back(total.under_replicated_object_count > 0
+                             ? "No data is lost. The stores restore missing copies by themselves; see `rowan status`."
+                             : "No data is lost, and every object has all its copies.");
+    }
+    PrintResult(options, json, fmt::to_string(fmt::join(lines, "\n")));
+  }
+};
+
+// Fails with kCorrupt if records of the volume are missing, and adds the affected files to `report.problems`.
+Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report) {
+  if (!admin.topology().HasFeatureVersion(kFeatureVersion4)) return {};
+  const CheckVolumeMapRequest request{volume.group, volume.id, admin.runtime().GetRandom() | 1};
+  std::optional<MapSummary> summary;
+  while (!summary) {
+    ROWAN_ASSIGN_OR_RETURN(summary, admin.CallVolume(request));
+  }
+  for (const std::string& file : summary->damaged_files) {
+    report.problems.push_back(fmt::format("In volume {:?}, {}", volume.name, file));
+  }
+  if (summary->defect_count == 0) {
+    if (summary->damaged_files.empty()) return {};
+    return MakeError(ErrorCode::kCorrupt, "files lack their data; restore them from a backup");
+  }
+  return MakeError(ErrorCode::kCorrupt, "its map lacks records; see \"A map lacks records\" in the runbooks");
+}
+
+// Starts again if `volume` leaves its shard, because only that shard can tell a lost object from a collected one.
+Result<VolumeCheckReport> CheckObjects(AdminClient& admin, ObjectChecker& checker, VolumeInfo volume) {
+  ProgressLine progress_line;
+  const auto show_progress = [&](const VolumeCheckReport& partial) {
+    progress_line.Update(fmt::format("Checking {}: {} objects, {}", volume.name, partial.object_count,
+                                     FormatSize(partial.object_bytes)));
+  };
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Result<VolumeCheckReport> result = checker.CheckVolume(volume, show_progress);
+    if (result.code() != ErrorCode::kVolumeMoved || attempt_count == kMaxCheckAttemptCount) return result;
+    // This call waits for the end of a cutover.
+    ROWAN_RETURN_IF_ERROR(admin.CallVolume(ListVolumeObjectsRequest{volume.group, volume.id}));
+    ROWAN_ASSIGN_OR_RETURN(const auto location, admin.CallCatalog(LocateVolumeRequest{volume.id}));
+    if (!location) return result;
+    volume.group = *location;
+  }
+}
+
+void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
+  const Status map_status = CheckMap(admin, volume, report);
+  const Result<VolumeCheckReport> result = CheckObjects(admin, checker, volume);
+  if (const Status status = result.ok() ? map_status : result.status(); !status.ok()) {
+    // A volume may be purged during the check.
+    const auto location = admin.CallCatalog(LocateVolumeRequest{volume.id});
+    if (location.ok() && !*location) return;
+    const Status failure = MakeError(status.code, "volume {:?} {}: {}", volume.name,
+                                     status.code == ErrorCode::kCorrupt ? "is damaged" : "was not checked", status);
+    report.problems.push_back(failure.message);
+    if (report.first_failure.ok()) report.first_failure = failure;
+    if (!result.ok()) return;
+  }
+  report.AddVolume(volume.name, *result);
+  if (result->lost_objects.empty()) return;
+  const Status status = ListAffectedFiles(admin, volume, result->lost_objects, report.affected_files);
+  if (!status.ok()) report.problems.push_back(fmt::format("cannot list the files of {:?}: {}", volume.name, status));
+}
+
+Status RunFsck(const GlobalOptions& options, const FsckArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, SelectVolumes(*admin, arguments.volume_names));
+  ObjectChecker checker(*admin, /*verifies_checksums=*/!arguments.is_quick);
+  FsckReport report;
+  for (const VolumeInfo& volume : volumes) CheckVolume(*admin, checker, volume, report);
+  for (const auto& [name, failure] : checker.store_failures()) {
+    report.problems.push_back(fmt::format("{} did not answer: {}", name, failure));
+  }
+  std::ranges::sort(report.affected_files);
+  report.Print(options);
+  return report.GetVerdict();
+}
+
+}  // namespace
+
+void AddFsckCommand(Command& root) {
+  root.AddCommand("fsck", "Check that the stores have intact copies of all data", RunFsck);
+}
+
+}  // namespace rowan

@@ -1,0 +1,100 @@
+#include "cli/volumes/volume_space.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/common/output.h"
+#include "cli/common/user_names.h"
+#include "rpc/schema/catalog_admin.h"
+
+namespace rowan {
+namespace {
+
+// Covers an election.
+constexpr Duration kSpaceTimeout = 3s;
+
+struct UsageArguments {
+  std::vector<std::string> names;
+
+  void Declare(Command& command) { command.AddParameter("[NAME]", names, "The volumes (default: all file volumes)"); }
+};
+
+Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminClient& admin, const std::vector<std::string>& names) {
+  std::map<std::string, VolumeInfo> volumes;
+  for (const std::string& name : names) {
+    ROWAN_ASSIGN_OR_RETURN(volumes[name], admin.FindVolume(name));
+    if (volumes[name].is_block) {
+      return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", name);
+    }
+  }
+  if (names.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest{}));
+    for (const VolumeOverview& overview : overviews) {
+      if (!overview.info.is_block) {
+        volumes[overview.info.name] = overview.info;
+      }
+    }
+  }
+  return volumes;
+}
+
+Status AddUserUsage(AdminClient& admin, const VolumeInfo& volume, std::map<uint32_t, UserUsage>& users) {
+  ProgressLine progress;
+  uint64_t inode_count = 0;
+  for (ScanUserUsageRequest request{volume.group, volume.id, kRootInode}; request.first_inode;) {
+    ROWAN_ASSIGN_OR_RETURN(const UserUsagePage page, admin.CallVolume(request));
+    for (const auto& [user_id, usage] : page.users) {
+      users[user_id].used_bytes += usage.used_bytes;
+      users[user_id].inode_count += usage.inode_count;
+      inode_count += usage.inode_count;
+    }
+    request.first_inode = page.next_inode;
+    progress.Update(fmt::format("Scanning {}: {} inodes", volume.name, inode_count));
+  }
+  return {};
+}
+
+Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*admin, arguments.names));
+  std::map<uint32_t, UserUsage> users;
+  for (const auto& [name, volume] : volumes) {
+    ROWAN_RETURN_IF_ERROR(AddUserUsage(*admin, volume, users));
+  }
+  std::vector<std::pair<uint32_t, UserUsage>> rows(users.begin(), users.end());
+  std::ranges::sort(rows, std::greater(), [](const auto& row) { return std::pair(row.second.used_bytes, row.first); });
+  Json json = Json::array();
+  Table table{{"USER", "UID", "USED", "INODES"}};
+  for (const auto& [user_id, usage] : rows) {
+    const std::string name = GetUserName(user_id);
+    json.push_back(
+        {{"user", name}, {"user_id", user_id}, {"used_bytes", usage.used_bytes}, {"inode_count", usage.inode_count}});
+    table.push_back({name, std::to_string(user_id), FormatSize(usage.used_bytes), std::to_string(usage.inode_count)});
+  }
+  PrintResult(options, json, FormatTable(table));
+  return {};
+}
+
+}  // namespace
+
+std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std::set<GroupId>& shards) {
+  std::vector<Task<Result<ListVolumeSpaceRequest::Response>>> calls;
+  calls.reserve(shards.size());
+  for (const GroupId shard : shards) {
+    calls.push_back(admin.CallGroup(shard, ListVolumeSpaceRequest{shard}, kSpaceTimeout));
+  }
+  std::map<VolumeId, VolumeSpace> spaces;
+  for (const auto& response : admin.runtime().Run(RunAll(std::move(calls)))) {
+    if (response.ok()) {
+      spaces.insert(response->begin(), response->end());
+    }
+  }
+  return spaces;
+}
+
+std::string FormatQuota(uint64_t quota_bytes) { return quota_bytes > 0 ? FormatSize(quota_bytes) : "unlimited"; }
+
+void AddUsageCommand(Command& volume_group) {
+  volume_group.AddCommand("usage", "Show the space and inodes of each user, largest first", RunUsage);
+}
+
+}  // namespace rowan

@@ -1,0 +1,20 @@
+// Who uses the space: the figures of `rowan volume list` and `show`, and the command `rowan volume usage`.
+#pragma once
+
+#include <set>
+
+#include "admin/admin_client.h"
+#include "cli/common/command.h"
+#include "rpc/schema/volume_space.h"
+
+namespace rowan {
+
+// Asks all `shards` concurrently. It omits the volumes of a shard that does not answer within a few seconds.
+std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std::set<GroupId>& shards);
+
+// A `quota_bytes` of 0 is unlimited.
+std::string FormatQuota(uint64_t quota_bytes);
+
+void AddUsageCommand(Command& volume_group);
+
+}  // namespace rowan

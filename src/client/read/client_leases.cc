@@ -1,0 +1,108 @@
+#include "client/read/client_leases.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kRenewalInterval = kLeaseDuration / 4;
+constexpr Duration kMaxRenewalInterval = 5s;
+constexpr Duration kIdleTimeout = 60s;
+
+Task<> DoNothing() { co_return; }
+
+}  // namespace
+
+ClientLeases::ClientLeases(ServerPool& pool, VolumeId volume)
+    : pool_(pool),
+      volume_(volume),
+      holder_(std::bind_front(&ClientLeases::Send, this), std::bind_front(&ClientLeases::DropFromExternalCache, this)) {
+}
+
+void ClientLeases::SetExternalCache(ExternalCache* cache) {
+  if (std::exchange(external_cache_, cache) == nullptr) return;
+  renewals_.Cancel();
+  holder_.CancelAcknowledgements();
+}
+
+Task<> ClientLeases::DropFromExternalCache(std::vector<LeaseKey> keys) {
+  return external_cache_ != nullptr ? external_cache_->Drop(std::move(keys)) : DoNothing();
+}
+
+LeaseClaim ClientLeases::BeginRead() const {
+  return {holder_.id(), !is_floor_unconfirmed_ && !expiry_.HasPassed(pool_, kUsableLeaseDuration),
+          pool_.options().cache_bytes > 0};
+}
+
+std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>& grant) {
+  if (!grant || !pool_.options().uses_leases) return std::nullopt;
+  was_used_ = true;
+  if (renewals_.size() == 0) renewals_.Spawn(RunRenewals());
+  const std::optional<LeaseTicket> ticket = holder_.Accept(grant);
+  return ticket && holder_.Holds(*ticket) ? ticket : std::nullopt;
+}
+
+bool ClientLeases::CanAnswer(LeaseClaim claim, const LeaseTicket& ticket) {
+  const bool is_fresh = claim.is_unexpired && claim.holder == holder_.id() && holder_.Holds(ticket);
+  was_used_ |= is_fresh;
+  has_answered_ |= is_fresh;
+  return is_fresh;
+}
+
+LeaseReturn ClientLeases::ReturnKeys(std::span<const LeaseKey> keys) {
+  // The gateway may hold them all the same, from grants that it could only offer to this client.
+  if (!holder_.id()) return {.keys = {keys.begin(), keys.end()}};
+  for (const LeaseKey key : keys) {
+    if (external_cache_ == nullptr || external_cache_->TryDrop(key)) holder_.Drop(key);
+  }
+  return holder_.TakeReturn();
+}
+
+Task<> ClientLeases::Close() {
+  renewals_.Cancel();
+  expiry_ = {};
+  co_await DropFromExternalCache({kAllLeaseKeys});
+  co_await holder_.Close();
+}
+
+Task<Result<LeaseUpdate>> ClientLeases::Send(LeaseSync sync, Duration timeout) {
+  // Until another server has answered a renewal, the watch and the acknowledgements still belong to the previous one.
+  const bool is_renewal = sync.kind == LeaseSyncKind::kRenew;
+  const Address address = is_renewal ? pool_.current_address() : grantor_address_;
+  Result<LeaseUpdate> update =
+      co_await pool_.rpc_client().Call(address, SyncClientLeasesRequest{volume_, sync}, timeout);
+  if (is_renewal && update.ok()) grantor_address_ = address;
+  co_return update;
+}
+
+// Renewals do not wait for admission. At an overloaded server, those that save no request must not crowd out the work.
+Duration ClientLeases::GetRenewalInterval() const {
+  if (has_answered_ || external_cache_ != nullptr) return kRenewalInterval;
+  return std::clamp(8 * pool_.rpc_client().GetQueueingDelay(pool_.current_address()), kRenewalInterval,
+                    kMaxRenewalInterval);
+}
+
+Task<> ClientLeases::RunRenewals() {
+  Runtime& runtime = pool_.runtime();
+  has_answered_ = false;
+  for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
+    const TimePoint send_time = runtime.Now();
+    const LeaseExpiry renewal = LeaseExpiry::ReadClocks(pool_);
+    if (std::exchange(was_used_, false)) use_time = send_time;
+    const Address previous_address = grantor_address_;
+    const LeaseHolderId previous_id = holder_.id();
+    const bool is_renewed = (co_await holder_.Renew()).ok();
+    if (is_renewed) expiry_ = renewal.Extend(kUsableLeaseDuration);
+    // The first renewal directly follows an answer.
+    if (volume_ && (previous_id ? holder_.id() != previous_id : !is_renewed)) is_floor_unconfirmed_ = true;
+    // The leases of the previous server or worker have been dropped. Its revocations would otherwise wait until they
+    // expire.
+    if (previous_id && holder_.id() != previous_id) {
+      co_await DropFromExternalCache({kAllLeaseKeys});
+      pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
+    }
+    co_await runtime.Sleep(std::max(send_time + GetRenewalInterval() - runtime.Now(), Duration::zero()));
+  }
+  expiry_ = {};
+  co_await holder_.Close();
+}
+
+}  // namespace rowan

@@ -1,0 +1,50 @@
+// A leader's timers: it fences silent attachments, expires silent sessions and ends overdue holds, each by a log entry.
+// It also keeps the sessions' reports (I14). All of it is soft state of one term, so a new leader starts every timer
+// afresh. Silence is counted in ticks, so a leader that was paused does not blame others for it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "meta/shard/shard.h"
+#include "meta/shard/shard_options.h"
+
+namespace rowan {
+
+class ExpiryMonitor {
+ public:
+  ExpiryMonitor(Runtime& runtime, Shard& shard, ShardOptions options);
+
+  // kFenced if the request's generation is not current.
+  Result<RenewResponse> Renew(RenewRequest request);
+  // Postpones the expiry of `session`, if it is open.
+  void RecordActivity(VolumeId volume, SessionId session, PrincipalId principal);
+  // What every open session of `volume` has stopped using.
+  FreeUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
+  Task<Status> PurgeSnapshots(Duration min_age);
+  Task<Status> PurgeVolumeSnapshots(VolumeId volume, Duration min_age);
+
+ private:
+  struct SessionState {
+    Duration silence{};
+    Version as_of_version;
+    std::vector<InodeId> held_inodes;
+  };
+
+  Task<> Run();
+  Task<> RunPurges();
+  Task<> PurgeAuditRecords();
+  Task<> ExpireAttachments(Duration tick);
+  Task<> ExpireVolumeSessions(VolumeId volume, Duration tick);
+  Task<> ExpireHold(VolumeId volume, Duration tick);
+
+  Runtime& runtime_;
+  Shard& shard_;
+  ShardOptions options_;
+  std::map<Generation, Duration> attachment_silences_;
+  std::map<VolumeId, std::map<SessionId, SessionState>> sessions_;
+  std::map<VolumeId, std::pair<uint64_t, Duration>> hold_ages_;  // With the hold id.
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,121 @@
+#include "meta/shard/shard.h"
+
+#include "cluster/clock_poll.h"
+#include "meta/shard/released_layout.h"
+#include "raft/entry_encoding.h"
+#include "volume/map/keys.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMaxCheckWait = 1s;
+constexpr Duration kCheckPollInterval = 5ms;
+
+class ShardStateMachine final : public StateMachine {
+ public:
+  ShardStateMachine(GroupId group, WriteBehindStore& store, ShardStateOptions options)
+      : store_(store), state_(ShardState::Create(group, store, options)) {}
+
+  std::any Apply(LogIndex index, const Buffer& encoded_command) override {
+    const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
+    if (command.ok()) {
+      std::any result = state_->Apply(*command);
+      const auto* comparison = std::get_if<CompareReplicasCommand>(&command->operation);
+      if (comparison != nullptr && !comparison->are_equal) map_checks_.StartShardCheck(comparison->comparison_id);
+      return result;
+    }
+    // Skipping an entry that other members apply would make this one diverge.
+    store_.SetError(MakeError(ErrorCode::kNotSupported, "log entry {} is of an unknown format", index));
+    return {};
+  }
+
+  void TouchRecords(const Buffer& encoded_command) override {
+    const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
+    if (command.ok() && std::holds_alternative<ReclaimRecords>(command->operation)) {
+      state_->garbage().TouchReclaimableRecords();
+    }
+    const auto* commit = command.ok() ? std::get_if<CommitCommand>(&command->operation) : nullptr;
+    if (commit != nullptr) state_->queries().TouchRecords(*commit);
+  }
+
+  void FlushCaches() override { state_->FlushCaches(); }
+  bool FlushCachesPartly() override { return state_->FlushCachesPartly(); }
+  ShardState& state() { return *state_; }
+  MapChecks& map_checks() { return map_checks_; }
+  bool AreReplicasCompared() {
+    are_replicas_compared_ = are_replicas_compared_ || store_.Get(volume::Key(volume::Table::kReplicasCompared));
+    return are_replicas_compared_;
+  }
+
+ private:
+  WriteBehindStore& store_;
+  std::unique_ptr<ShardState> state_;
+  MapChecks map_checks_{store_, *state_};
+  bool are_replicas_compared_ = false;
+};
+
+}  // namespace
+
+Task<Result<RaftGroup*>> Shard::OpenGroup(RaftHost& host, GroupConfig config, ShardStateOptions options) {
+  config.create_state_machine = [group = config.id, options](WriteBehindStore& store) {
+    return std::make_unique<ShardStateMachine>(group, store, options);
+  };
+  return host.OpenGroup(std::move(config));
+}
+
+ShardState& Shard::state() { return static_cast<ShardStateMachine&>(group_.state_machine()).state(); }
+
+MapChecks& Shard::map_checks() { return static_cast<ShardStateMachine&>(group_.state_machine()).map_checks(); }
+
+bool Shard::AreReplicasCompared() {
+  return static_cast<ShardStateMachine&>(group_.state_machine()).AreReplicasCompared();
+}
+
+Task<Status> Shard::ConfirmRecordsAreWhole() {
+  Runtime& runtime = context_.runtime;
+  for (const TimePoint deadline = runtime.Now() + kMaxCheckWait;; co_await runtime.Sleep(kCheckPollInterval)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+    const std::optional<uint64_t> defect_count = map_checks().defect_count();
+    if (defect_count == 0 || AreReplicasCompared()) co_return {};
+    if (defect_count || runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "this replica of shard {} {}", group_.id(),
+                          defect_count ? "lacks records; see `rowan status`" : "is being checked");
+    }
+    if (!map_checks().has_shard_check()) map_checks().StartShardCheck(runtime.GetRandom() | 1);
+  }
+}
+
+Task<Result<std::optional<MapSummary>>> Shard::PollMapCheck(uint64_t check_id) {
+  Runtime& runtime = context_.runtime;
+  for (const TimePoint deadline = runtime.Now() + kMaxCheckWait;; co_await runtime.Sleep(kCheckPollInterval)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+    ROWAN_CO_ASSIGN_OR_RETURN(std::optional<MapSummary> summary, map_checks().GetSummary(check_id));
+    if (summary || runtime.Now() >= deadline) co_return summary;
+  }
+}
+
+Status Shard::CheckStorage() const {
+  const Status status = group_.GetStorageStatus();
+  return status.ok() ? status : MakeError(ErrorCode::kUnavailable, "shard {} is damaged here: {}", group_.id(), status);
+}
+
+Task<Result<WallTime>> Shard::GetExpiryTime() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const ClockRange clocks, co_await PollClocks(context_, group_.id()));
+  co_return clocks.earliest;
+}
+
+Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation, std::optional<WallTime> time) {
+  const FeatureVersion feature_version = std::max(context_.cluster.topology().feature_version, kMinFeatureVersion);
+  const Term term = feature_version >= kFeatureVersion4 ? group_.GetLeaderTerm() : Term();
+  Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout2, ReleasedShardLayout3>(
+      ShardCommand{time ? *time : context_.runtime.GetWallTime(), std::move(operation), feature_version, term},
+      feature_version);
+  // The caller may have learned of an upgrade before this node has.
+  if (!entry.ok()) co_return Status{ErrorCode::kUnavailable, entry.status().message};
+  Result<std::any> result = co_await group_.Propose(*std::move(entry));
+  proposal_completed_.NotifyAll();
+  if (result.ok() && !CheckStorage().ok()) co_return Status{ErrorCode::kOutcomeUnknown, CheckStorage().message};
+  co_return result;
+}
+
+}  // namespace rowan

@@ -1,0 +1,113 @@
+// The RPC handlers of one shard on one meta server, and the work that its leader runs for its term.
+#pragma once
+
+#include <memory>
+
+#include "meta/checks/map_check_service.h"
+#include "meta/checks/replica_comparer.h"
+#include "meta/moves/volume_mover.h"
+#include "meta/reclamation/recoder.h"
+#include "meta/reclamation/space_reclaimer.h"
+#include "meta/shard/batch_pacer.h"
+#include "meta/shard/recall_manager.h"
+#include "meta/shard/volume_name_service.h"
+#include "meta/snapshots/backup_worker.h"
+#include "meta/snapshots/volume_drains.h"
+#include "rpc/request_order.h"
+
+namespace rowan {
+
+class ShardService {
+ public:
+  ShardService(NodeContext context, RaftGroup& group, ShardOptions options);
+
+  // Null unless this node leads the shard.
+  std::shared_ptr<LeaseAuthority> FindLeaseAuthority() { return IsLeading() ? leadership_->leases : nullptr; }
+  // For NodeReport::fenced_nodes.
+  std::set<NodeId> ListFencedNodes();
+  std::optional<Problem> FindMapProblem() { return map_check_service_.FindProblem(); }
+  bool CheckLacksRecords() { return map_check_service_.CheckLacksRecords(); }
+  bool IsCompactionBehind() { return IsLeading() && leadership_->compactor.is_behind(); }
+
+ private:
+  // Exists while the shard leads. Destroying it cancels its tasks, so handlers keep no reference across a co_await.
+  struct Leadership {
+    Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options);
+    ~Leadership();
+
+    Term term;
+    // Handlers that are still running keep these three alive.
+    std::shared_ptr<LeaseAuthority> leases;
+    std::shared_ptr<RecallManager> recalls;
+    std::shared_ptr<CutCoordinator> cuts;
+    VolumeDrains drains;
+    BatchPacer pacer;
+    ExpiryMonitor expiry_monitor;
+    GarbageCollector garbage_collector;
+    ObjectRewriter rewriter;
+    Compactor compactor;
+    Recoder recoder;
+    SpaceReclaimer space_reclaimer;
+    VolumeMover volume_mover;
+    BackupWorker backup_worker;
+    ReplicaComparer replica_comparer;
+    Future<Result<GarbageReport>> requested_collection;
+    TaskGroup tasks;
+  };
+
+  Task<> FollowLeadership();
+  bool IsLeading() { return leadership_ && leadership_->term == shard_.group().GetLeaderTerm(); }
+  // kNotLeader unless `group` is this shard, and this node leads it.
+  Status CheckLeadership(GroupId group);
+
+  // Proposes `request` once the leases on its keys have ended.
+  template <typename Command>
+  Task<Result<typename Command::Response>> ProposeChange(Command command, LeaseAuthority::KeyLister list_keys);
+  // Proposes `command` while `inode` has no write lease, as in CutCoordinator::RunCut.
+  template <typename Command>
+  Task<Result<typename Command::Response>> ProposeCut(Command command, InodeId inode);
+  // Proposes `command` without the mutations that a cut or a drain defers. The response has a result for each of them
+  // too.
+  Task<Result<CommitResponse>> ProposeCommit(Term term, CommitCommand command);
+  // Proposes the command for `request` in the way that its type needs. Requires leadership.
+  template <typename Request, typename Command>
+  Task<Result<typename Request::Response>> ProposeRequest(Request request);
+  template <typename Request, typename Command>
+  Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
+  template <typename Request, typename Command>
+  Task<Result<typename Request::Response>> HandleBackupProposal(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<typename Request::Response>> HandleBackupQuery(const PeerIdentity& peer, Request request);
+  template <typename Request, typename Command>
+  Task<Result<Empty>> HandleQuotaChange(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<typename Request::Response>> HandleSpaceQuery(const PeerIdentity& peer, Request request);
+  Task<Result<AuditPage>> HandleListAuditRecords(const PeerIdentity& peer, ListAuditRecordsRequest request);
+  Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
+  Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
+  Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);
+  Task<Result<std::vector<Result<RecallNotice>>>> HandleWatchRecalls(const PeerIdentity& peer,
+                                                                     WatchShardRecallsRequest request);
+  Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallFromShardRequest request);
+  Task<Result<Duration>> HandleDrain(const PeerIdentity& peer, DrainVolumeRequest request);
+  Task<Result<bool>> HandleMove(const PeerIdentity& peer, MoveShardVolumeRequest request);
+  Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);
+  Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);
+  Task<Result<std::vector<ObjectState>>> HandleCheckObjects(const PeerIdentity& peer, CheckObjectsRequest request);
+  Task<Result<std::vector<ObjectUsage>>> HandleListObjects(const PeerIdentity& peer, ListVolumeObjectsRequest request);
+  Task<Result<std::vector<ObjectForward>>> HandleFindForwards(const PeerIdentity& peer, FindForwardsRequest request);
+  Task<Result<GarbageReport>> HandleCollectGarbage(const PeerIdentity& peer, CollectGarbageRequest request);
+  Task<Result<bool>> HandleReclaimSpace(const PeerIdentity& peer, ReclaimSpaceRequest request);
+
+  NodeContext context_;
+  RequestOrder request_order_;
+  ShardOptions options_;
+  PayloadClient payload_;
+  Shard shard_;
+  VolumeNameService volume_name_service_{context_.rpc_server, shard_};
+  MapCheckService map_check_service_{context_, shard_};
+  std::unique_ptr<Leadership> leadership_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

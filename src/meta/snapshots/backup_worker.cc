@@ -1,0 +1,80 @@
+#include "meta/snapshots/backup_worker.h"
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kTick = 500ms;
+
+}  // namespace
+
+BackupWorker::BackupWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls,
+                           CutCoordinator& cuts)
+    : context_(context),
+      shard_(shard),
+      leases_(leases),
+      recalls_(recalls),
+      cuts_(cuts),
+      term_(shard.group().GetLeaderTerm()) {
+  tasks_.Spawn(Run());
+}
+
+Task<> BackupWorker::Run() {
+  while (true) {
+    co_await WaitUntil(context_.runtime, woken_, context_.runtime.Now() + kTick);
+    for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
+      if (HasWork(volume) && served_volumes_.insert(volume).second) {
+        tasks_.Spawn(ServeVolume(volume));
+      }
+    }
+  }
+}
+
+// The schedule of a deleted volume pauses, or its snapshots would expire before anyone restores it.
+bool BackupWorker::HasWork(VolumeId volume) {
+  const volume::BackupState* state = shard_.state().backups().FindState(volume);
+  if (state == nullptr) {
+    return false;
+  }
+  return state->revert || (state->schedule && state->schedule->IsDue(context_.runtime.GetWallTime()) &&
+                           !context_.cluster.topology().deleted_volumes.contains(volume));
+}
+
+// After a failure, the next tick tries again.
+Task<> BackupWorker::ServeVolume(VolumeId volume) {
+  Status status;
+  while (status.ok() && HasWork(volume)) {
+    const std::optional<volume::Revert> revert = shard_.state().backups().FindState(volume)->revert;
+    Task<Status> step = revert ? ProposeRevertStep(volume, revert->phase) : ProposeScheduledSnapshot(volume);
+    if (!revert || revert->phase == volume::RevertPhase::kRecallingLeases) {
+      step = cuts_.RunCut(volume, InodeId(), std::move(step));
+    }
+    status = co_await step;
+  }
+  if (!status.ok() && !IsRetryable(status.code)) {
+    LogWarning("volume {}: a scheduled snapshot or a revert has failed: {}", volume, status);
+  }
+  served_volumes_.erase(volume);
+}
+
+Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhase phase) {
+  if (phase == volume::RevertPhase::kRecallingLeases) {
+    // The recall of a cut omits the unlinked files, which the revert may bring back.
+    ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallUnlinkedFiles(volume));
+  }
+  ++context_.runtime.metrics().GetValue("shard_revert_steps_total");
+  Task<Result<Empty>> proposal = shard_.ProposeInTerm(term_, AdvanceRevertCommand{volume, phase});
+  if (phase != volume::RevertPhase::kFinishing) {
+    co_return (co_await proposal).status();
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; }, std::move(proposal)));
+  co_await leases_.watches().RevokeAll();
+  co_return Status{};
+}
+
+Task<Status> BackupWorker::ProposeScheduledSnapshot(VolumeId volume) {
+  co_return (co_await shard_.ProposeInTerm(term_, TakeScheduledSnapshotCommand{volume})).status();
+}
+
+}  // namespace rowan
