@@ -5,51 +5,14 @@ import errno
 import os
 import shutil
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import wait_until
-from test_space_reclamation import fill_file_system
+from space_support import XATTR_BYTES, XATTR_NAME, create_file, create_files, fill_file_system
 from workload import MIB, generate_data
 
 TIMEOUT = 120
-XATTR_NAME = "user.note"
-XATTR_BYTES = 60_000
-
-
-@pytest.fixture
-def create_limited_cluster(request, tmp_path, create_cluster):
-    """A function that returns a cluster, the path of a mount, and a tmpfs for each meta server."""
-    if os.geteuid() != 0:
-        pytest.skip("mounting a tmpfs needs root")
-
-    def create(disk_bytes):
-        cluster = create_cluster("--stores", 3, "--gateways", 1, "--set", "meta.shards_per_cell=1")
-        cluster.stop()
-        disks = {name: tmp_path / name for name in cluster.list_nodes("meta")}
-        for name, disk in disks.items():
-            disk.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={disk_bytes}", "tmpfs", disk], check=True)
-            request.addfinalizer(lambda disk=disk: subprocess.run(["umount", "--lazy", disk], check=True))
-            data_directory = cluster.get_node_directory(name) / "data"
-            shutil.move(data_directory, disk)
-            data_directory.symlink_to(disk / "data")
-        cluster.start()
-        cluster.run("volume", "create", "files")
-        return cluster, cluster.mount("files").path, disks
-
-    return create
-
-
-def create_file(directory, index):
-    (directory / str(index)).touch()
-    os.setxattr(directory / str(index), XATTR_NAME, generate_data(index, XATTR_BYTES))
-
-
-def create_files(directory, indexes):
-    with ThreadPoolExecutor(4) as executor:
-        list(executor.map(lambda index: create_file(directory, index), indexes))
 
 
 def verify_files(directory, indexes):

@@ -7,14 +7,14 @@ import time
 import pytest
 
 from harness import CommandError, wait_until
-from test_store_space import create_mounted_cluster, fill_store_disk, move_store_to_tmpfs  # noqa: F401
+from space_support import fill_store_disk
 from workload import MIB, generate_data, get_status, wait_until_consistent, write_files
 
 # Two regular passes of compaction, which purge deleted snapshots if the stores are full.
 PURGE_DELAY_SECONDS = 25
 
 
-def test_overwrites_work_after_a_shrink_that_leaves_no_room_for_copies(create_mounted_cluster):  # noqa: F811
+def test_overwrites_work_after_a_shrink_that_leaves_no_room_for_copies(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(5, "100M")
     write_files(directory, 1, 120 * MIB)
     cluster.run("node", "drain", "store-4", timeout=300)
@@ -26,7 +26,7 @@ def test_overwrites_work_after_a_shrink_that_leaves_no_room_for_copies(create_mo
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True])
-def test_shrink_keeps_the_layout_although_the_reports_miss_data(create_mounted_cluster, is_store_lost):  # noqa: F811
+def test_shrink_keeps_the_layout_although_the_reports_miss_data(create_mounted_cluster, is_store_lost):
     """The last heartbeats before a drain lack the latest writes, and a lost store sends none."""
     cluster, directory = create_mounted_cluster(5, "100M")
     group_count = get_status(cluster)["placement_group_count"]
@@ -45,7 +45,7 @@ def test_shrink_keeps_the_layout_although_the_reports_miss_data(create_mounted_c
 
 
 @pytest.mark.parametrize(("store_count", "size_mib"), [(5, 96), (7, 225)])
-def test_drain_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster, store_count, size_mib):  # noqa: F811
+def test_drain_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster, store_count, size_mib):
     cluster, directory = create_mounted_cluster(store_count, "100M")
     write_files(directory, 1, size_mib * MIB)
     cluster.run("node", "drain", "store-0", timeout=300)
@@ -53,7 +53,7 @@ def test_drain_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster,
         cluster.run("node", "drain", "store-1", "--no-wait")
 
 
-def test_removal_of_a_dead_store_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster):  # noqa: F811
+def test_removal_of_a_dead_store_is_refused_if_the_recoded_data_cannot_fit(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(5, "100M")
     write_files(directory, 1, 96 * MIB)
     cluster.run("node", "drain", "store-0", timeout=300)
@@ -65,7 +65,7 @@ def test_removal_of_a_dead_store_is_refused_if_the_recoded_data_cannot_fit(creat
     cluster.run("node", "remove", "store-1", "--yes")
 
 
-def test_replaced_disk_does_not_narrow_the_layout(create_mounted_cluster):  # noqa: F811
+def test_replaced_disk_does_not_narrow_the_layout(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(5, "100M")
     write_files(directory, 1, 96 * MIB)
     cluster.run("node", "drain", "store-4", timeout=300)
@@ -78,7 +78,7 @@ def test_replaced_disk_does_not_narrow_the_layout(create_mounted_cluster):  # no
     assert get_status(cluster)["placement_group_count"] == group_count
 
 
-def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_cluster):  # noqa: F811
+def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     cluster.run("volume", "create", "scratch")
     scratch = cluster.mount("scratch", "--io-timeout", 10).path
@@ -96,7 +96,7 @@ def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_clus
     wait_until(lambda: get_status(cluster)["used_bytes"] < 0.96 * full_bytes, "garbage is freed", 60)
 
 
-def test_outage_beside_a_full_disk_purges_no_snapshot(create_mounted_cluster, move_store_to_tmpfs):  # noqa: F811
+def test_outage_beside_a_full_disk_purges_no_snapshot(create_mounted_cluster, move_store_to_tmpfs):
     cluster, directory = create_mounted_cluster(3, "2G", prepare=move_store_to_tmpfs)
     files = write_files(directory, 5)
     cluster.run("snapshot", "create", "files", "monday")
@@ -110,7 +110,7 @@ def test_outage_beside_a_full_disk_purges_no_snapshot(create_mounted_cluster, mo
     cluster.run("snapshot", "restore", "files", "monday")
 
 
-def test_full_stores_keep_a_deleted_snapshot_without_data_of_its_own(create_mounted_cluster):  # noqa: F811
+def test_full_stores_keep_a_deleted_snapshot_without_data_of_its_own(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     cluster.run("volume", "create", "scratch")
     write_files(directory, 5)

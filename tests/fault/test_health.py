@@ -4,8 +4,7 @@ import json
 import time
 
 from harness import wait_until
-from test_disk_faults import destroy_nodes, flip_bits
-from workload import TIMEOUT, restart_nodes, wait_until_consistent, write_files
+from workload import TIMEOUT, destroy_nodes, flip_bits, restart_nodes, wait_until_consistent, write_files
 
 SEVERITIES = ["data at risk", "unavailable", "degraded", "notice"]
 

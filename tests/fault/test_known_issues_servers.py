@@ -10,8 +10,8 @@ import time
 
 import pytest
 
+from command_support import does_killed_grant_apply, requires_nftables
 from harness import wait_until
-from test_late_commands import does_killed_grant_apply, requires_nftables
 from workload import MIB, get_status, write_files
 
 

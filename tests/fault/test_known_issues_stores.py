@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.processes import ROWAN_BINARY, wait_until
-from test_space_reclamation import fill_file_system
+from space_support import fill_file_system
 from workload import write_files
 
 

@@ -13,24 +13,12 @@ import pytest
 
 from harness import CommandError, run_rowan, wait_until
 from harness.cluster import remove_volatile_floors
+from recovery_support import back_up_cluster, restore_cluster
 
 
 @pytest.fixture
 def cluster(create_cluster):
     return create_cluster("--stores", 3, "--gateways", 1)
-
-
-def back_up_cluster(cluster):
-    cluster.stop()
-    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory / "nodes", cluster.root / "backup"], check=True)
-    cluster.start()
-
-
-def restore_cluster(cluster):
-    cluster.stop()
-    shutil.rmtree(cluster.directory / "nodes")
-    (cluster.root / "backup").rename(cluster.directory / "nodes")
-    cluster.start()
 
 
 def refuses_restored_cluster(client):

@@ -5,7 +5,7 @@ import errno
 import pytest
 
 from harness import CommandError
-from test_restored_cluster import back_up_cluster, restore_cluster
+from recovery_support import back_up_cluster, restore_cluster
 
 
 def test_release_mount_refuses_restored_cluster_that_has_reused_its_floor(create_cluster, tmp_path):

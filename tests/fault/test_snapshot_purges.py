@@ -8,12 +8,11 @@ import time
 import pytest
 
 from harness import CommandError, wait_until
-from test_full_meta_disks import XATTR_NAME, create_files, create_limited_cluster  # noqa: F401
-from test_store_space import create_mounted_cluster  # noqa: F401
+from space_support import XATTR_NAME, create_files
 from workload import MIB, generate_data, wait_until_replaced, write_files
 
 
-def test_full_stores_purge_only_the_deleted_snapshots_that_hold_data(create_mounted_cluster):  # noqa: F811
+def test_full_stores_purge_only_the_deleted_snapshots_that_hold_data(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     write_files(directory, 5)
     # Only "saturday" has its version of the file, and "monday" has the version of "sunday".
@@ -36,7 +35,7 @@ def test_full_stores_purge_only_the_deleted_snapshots_that_hold_data(create_moun
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_deleted_snapshot_is_purged_for_another_shard_while_a_store_is_down(create_mounted_cluster,  # noqa: F811
+def test_deleted_snapshot_is_purged_for_another_shard_while_a_store_is_down(create_mounted_cluster,
                                                                             is_replaced):
     cluster, directory = create_mounted_cluster(4 if is_replaced else 3, "100M",
                                                 "--set", "meta.store_replacement_timeout=3s")
@@ -62,7 +61,7 @@ def test_deleted_snapshot_is_purged_for_another_shard_while_a_store_is_down(crea
     wait_until(fill_scratch, "the writes succeed", 90)
 
 
-def test_full_stores_keep_a_deleted_snapshot_whose_data_a_copy_shares(create_mounted_cluster):  # noqa: F811
+def test_full_stores_keep_a_deleted_snapshot_whose_data_a_copy_shares(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     (directory / "original").write_bytes(generate_data(1, 20 * MIB))
     cluster.run("snapshot", "create", "files", "monday")
@@ -77,7 +76,7 @@ def test_full_stores_keep_a_deleted_snapshot_whose_data_a_copy_shares(create_mou
     assert cluster.run("snapshot", "restore", "files", "monday", check=False).returncode == 0
 
 
-def test_full_stores_purge_a_deleted_snapshot_that_has_both_a_file_and_its_copy(create_mounted_cluster):  # noqa: F811
+def test_full_stores_purge_a_deleted_snapshot_that_has_both_a_file_and_its_copy(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     (directory / "original").write_bytes(generate_data(1, 20 * MIB))
     with (directory / "original").open("r+b") as source, (directory / "copy").open("wb") as target:
@@ -94,7 +93,7 @@ def test_full_stores_purge_a_deleted_snapshot_that_has_both_a_file_and_its_copy(
         cluster.run("snapshot", "restore", "files", "monday")
 
 
-def test_full_stores_keep_deleted_snapshots_whose_data_a_kept_snapshot_has(create_mounted_cluster):  # noqa: F811
+def test_full_stores_keep_deleted_snapshots_whose_data_a_kept_snapshot_has(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     (directory / "log").write_bytes(generate_data(1, 1000))
     cluster.run("snapshot", "create", "files", "monday")
@@ -137,7 +136,7 @@ def consume_headroom(disk):
 
 
 @pytest.mark.long_running
-def test_one_full_meta_disk_and_one_stopped_server_purge_no_snapshot(create_limited_cluster):  # noqa: F811
+def test_one_full_meta_disk_and_one_stopped_server_purge_no_snapshot(create_limited_cluster):
     cluster, directory, disks = create_limited_cluster(600 * MIB)
     create_deleted_snapshots(cluster, directory)
     full_name, stopped_name = sorted(set(disks) - {cluster.get_leader("files")})
@@ -148,7 +147,7 @@ def test_one_full_meta_disk_and_one_stopped_server_purge_no_snapshot(create_limi
 
 
 @pytest.mark.long_running
-def test_full_meta_disks_keep_a_deleted_snapshot_that_has_few_records(create_limited_cluster):  # noqa: F811
+def test_full_meta_disks_keep_a_deleted_snapshot_that_has_few_records(create_limited_cluster):
     cluster, directory, disks = create_limited_cluster(600 * MIB)
     create_deleted_snapshots(cluster, directory)
     for disk in disks.values():
@@ -158,7 +157,7 @@ def test_full_meta_disks_keep_a_deleted_snapshot_that_has_few_records(create_lim
 
 
 @pytest.mark.xfail(reason="meta10-2: bytes that two deleted snapshots share count twice", raises=AssertionError)
-def test_full_stores_keep_deleted_snapshots_of_a_growing_file_that_was_copied(create_mounted_cluster):  # noqa: F811
+def test_full_stores_keep_deleted_snapshots_of_a_growing_file_that_was_copied(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
     names = ["monday", "tuesday"]
     for seed, name in enumerate(names):

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
+from space_support import fill_file_system
 from workload import (CODING_OVERHEAD, MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data,
                       get_status, restart_nodes, start_workload, wait_until_consistent, write_files)
 
@@ -195,13 +196,6 @@ def mount_tmpfs(create_cluster):
     yield move_data
     for path in paths:
         subprocess.run(["umount", "--lazy", path], check=True)
-
-
-def fill_file_system(directory, write_bytes=MIB):
-    with open(directory / "filler", "ab", buffering=0) as file, pytest.raises(OSError) as error:
-        while True:
-            file.write(bytes(write_bytes))
-    assert error.value.errno == errno.ENOSPC
 
 
 def test_store_restarts_repeatedly_on_a_file_system_that_stays_full(create_cluster, mount_tmpfs, fuse):

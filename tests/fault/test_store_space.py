@@ -2,57 +2,17 @@
 
 import os
 import random
-import shutil
-import subprocess
 import time
 
 import pytest
 
 from harness import CommandError, wait_until
-from workload import (MIB, TIMEOUT, clear_caches, destroy_nodes, generate_data, get_status,
-                      wait_until_consistent, write_files)
+from space_support import fill_store_disk
+from workload import (MIB, TIMEOUT, clear_caches, destroy_nodes, generate_data, get_status, wait_until_consistent,
+                      write_files)
 
 # A slice is merged in the second regular pass of compaction after its last change.
 MERGE_DELAY_SECONDS = 23
-
-
-@pytest.fixture
-def create_mounted_cluster(create_cluster):
-    """A function that returns a cluster with the volume "files", and the path of its mount."""
-    def create(store_count, capacity, *options, prepare=lambda cluster: None):
-        cluster = create_cluster("--stores", store_count, "--gateways", 1, "--set", f"store.capacity={capacity}",
-                                 *options)
-        prepare(cluster)
-        cluster.run("volume", "create", "files")
-        return cluster, cluster.mount("files").path
-
-    return create
-
-
-@pytest.fixture
-def move_store_to_tmpfs(request):
-    """A function that gives store-0 a file system of its own."""
-    if os.geteuid() != 0:
-        pytest.skip("mounting a tmpfs needs root")
-
-    def move(cluster):
-        data_directory = cluster.get_node_directory("store-0") / "data"
-        mount_point = request.getfixturevalue("tmp_path")
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100M", "tmpfs", mount_point], check=True)
-        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", mount_point], check=True))
-        cluster.stop_node("store-0")
-        shutil.move(data_directory, mount_point)
-        data_directory.symlink_to(mount_point / "data")
-        cluster.start()
-
-    return move
-
-
-def fill_store_disk(cluster):
-    with open(cluster.get_node_directory("store-0") / "data" / ".." / "filler", "wb") as filler:
-        space = os.fstatvfs(filler.fileno())
-        os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - MIB)
-    wait_until(lambda: "store-0: the store is more than 95% full" in cluster.run("status").stdout, "store-0 is full")
 
 
 def write_in_small_calls(path, content):

@@ -1,11 +1,17 @@
 """A small cluster with one channel, which the tests of releases share."""
 
+import contextlib
+import errno
 import itertools
 import os
 import signal
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import ROWAN_BINARY, wait_until
+
+STALE_MESSAGE = os.strerror(errno.ESTALE)
 
 
 class SmallChannel:
@@ -53,3 +59,37 @@ def kill_supervisors(job, count):
     for signal_number, pid in itertools.product([signal.SIGSTOP, signal.SIGKILL], reversed(pids)):
         os.kill(pid, signal_number)
     job.wait(60)
+
+
+def format_orphan_script(path):
+    """The subshell outlives its parent, and reads `path` after a line of input."""
+    return f"exec 3<&0; (echo started; read line <&3; cat {path}) & wait"
+
+
+@contextlib.contextmanager
+def repeat_in_threads(*steps):
+    """Calls each of `steps` repeatedly until the block ends, and then raises the first failure."""
+    stop_event = threading.Event()
+
+    def repeat_step(step):
+        while not stop_event.wait(0.02):
+            step()
+        step()
+
+    with ThreadPoolExecutor(len(steps)) as executor:
+        futures = [executor.submit(repeat_step, step) for step in steps]
+        try:
+            yield
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+@contextlib.contextmanager
+def freeze_disk(directory):
+    subprocess.run(["fsfreeze", "--freeze", directory], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", directory], check=True)

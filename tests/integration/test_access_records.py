@@ -3,7 +3,7 @@
 import os
 
 from harness import run_rowan, wait_until
-from test_audit import list_changes
+from monitoring_support import list_changes
 
 
 def test_revocation_refuses_what_the_cluster_has_not_issued(create_cluster):

@@ -4,21 +4,12 @@ import json
 import os
 import socket
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from harness import Cluster
+from monitoring_support import list_changes, list_records
 from mount_support import requires_root, run_as_user
-
-
-def list_records(cluster: Cluster, *arguments: object) -> list[dict[str, Any]]:
-    records: list[dict[str, Any]] = cluster.run_json("volume", "audit", "shots", *arguments)["records"]
-    return records
-
-
-def list_changes(cluster: Cluster, *arguments: object) -> list[tuple[str, str]]:
-    return [(record["action"], record["path"]) for record in list_records(cluster, *arguments)]
 
 
 @requires_root

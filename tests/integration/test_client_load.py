@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from monitoring_support import fetch_metrics
 from mount_support import MIB, requires_root, run
-from test_monitoring import fetch_metrics
 
 
 def issue_certificate(cluster):

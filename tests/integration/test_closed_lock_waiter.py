@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from test_mount_lock_release import FileUser
+from lock_support import FileUser
 
 KEEPS_LOCK = pytest.mark.xfail(reason="lock7-1: the kernel does not report that it has undone the grant",
                                raises=AssertionError)

@@ -1,12 +1,8 @@
 """Snapshots, exports and releases of a volume whose writers never pause."""
 
-import contextlib
-
 import pytest
 
-from mount_support import start_python
-
-CONTENT = b"x" * 1000
+from cut_support import CONTENT, OVERLAPPING_WRITER, run_writer
 
 # Each script defines write_file(index).
 MARKING_WRITER = """
@@ -20,19 +16,6 @@ def write_file(index):
         os.unlink(f"marker{index - 4}")
         os.unlink(f"frame{index - 4}")
 """
-OVERLAPPING_WRITER = """
-def write_frame(index):
-    with open(f"frame{index}", "wb", buffering=0) as file:
-        created.release()
-        file.write(CONTENT[:500])
-        time.sleep(0.5)
-        file.write(CONTENT[500:])
-created = threading.Semaphore(0)
-def write_file(index):
-    threading.Thread(target=write_frame, args=(index,)).start()
-    assert created.acquire(timeout=120)
-    time.sleep(0.1)
-"""
 
 
 @pytest.fixture
@@ -40,26 +23,6 @@ def assets_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 1, "--gateways", 1)
     cluster.run("volume", "create", "assets")
     return cluster
-
-
-@contextlib.contextmanager
-def run_writer(script, directory):
-    """Repeats write_file in another process, because each child of this one would flush the descriptors."""
-    writer = start_python(f"""import itertools, os, select, sys, threading, time
-CONTENT = {CONTENT!r}
-os.chdir(sys.argv[1])
-{script}
-write_file(0); print(flush=True)
-for index in itertools.count(1):
-    if select.select([sys.stdin], [], [], 0)[0]:
-        break
-    write_file(index)""", directory)
-    try:
-        assert writer.stdout.readline()
-        yield
-    finally:
-        writer.stdin.close()
-    assert writer.wait(120) == 0
 
 
 def test_snapshots_and_exports_contain_the_writes_that_precede_their_markers(assets_cluster, tmp_path):

@@ -13,10 +13,10 @@ import pytest
 from harness import wait_until
 from harness.samba import share_directory
 from harness.smb_session import DELETE, FILE_DELETE_ON_CLOSE, FILE_OPEN, GENERIC_WRITE, HEADER, SmbSession
+from monitoring_support import fetch_metrics
 from mount_support import requires_root, start_python
-from test_interrupted_writers import namespaced_root  # noqa: F401
-from test_monitoring import fetch_metrics
-from test_release_roll import repeat_in_threads
+from release_support import repeat_in_threads
+from writer_support import start_long_drain
 
 SET_INFO, FILE_RENAME_INFORMATION, FILE_END_OF_FILE_INFORMATION = 17, 10, 20
 CALLS = {
@@ -31,23 +31,6 @@ def assets_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3, "--set", "http_address=127.0.0.1:0")
     cluster.run("volume", "create", "assets")
     return cluster
-
-
-def start_long_drain(cluster):
-    """Returns a publisher whose last drain has begun, which lasts for 21 s. The one before it has lasted for 4 s."""
-    path = cluster.mount("assets").path / "probe"
-
-    def measure_truncation():
-        start_time = time.monotonic()
-        path.write_text("probe")
-        return time.monotonic() - start_time
-
-    path.write_text("probe")
-    time.sleep(2)  # In the first 2 s of a catalog's leader, the first drain is as long as the second.
-    publisher = cluster.spawn("release", "publish", "assets")
-    wait_until(lambda: measure_truncation() > 3, "the second drain has ended")
-    time.sleep(1.5)  # The pause.
-    return publisher
 
 
 def count_deferrals(cluster):
@@ -165,7 +148,7 @@ def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets
 @requires_root
 @pytest.mark.xfail(reason="connector-9: a caller without a thread id waits with the directory's lock held",
                    raises=AssertionError, strict=False)
-def test_directory_stays_readable_while_a_hidden_call_in_it_waits(assets_cluster, namespaced_root):  # noqa: F811
+def test_directory_stays_readable_while_a_hidden_call_in_it_waits(assets_cluster, namespaced_root):
     with ThreadPoolExecutor() as executor:
         with open(assets_cluster.mount("assets").path / "frame", "wb"):
             publisher = start_long_drain(assets_cluster)

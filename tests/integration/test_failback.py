@@ -15,8 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import run_rowan, wait_until
-from test_mirror import SMALL_CLUSTER, export_file, get_error, import_file, list_snapshots, run_mirror
-from test_transfer import create_varied_tree, describe_tree
+from mirror_support import SMALL_CLUSTER, export_file, get_error, import_file, list_snapshots, run_mirror
+from transfer_support import create_varied_tree, describe_tree
 
 FRAME_BYTES = 100_000
 

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 from mount_support import acquire_leases, wait_for_causes
-from test_interrupted_writers import wait_until_blocked
+from writer_support import wait_until_blocked
 
 
 def test_file_is_finished_after_its_open_has_failed_across_a_restart(create_cluster, fuse):

@@ -12,8 +12,7 @@ import pytest
 
 from harness import run_rowan, wait_until
 from mount_support import requires_root, run, run_as_user, try_lock
-from test_mount_access import NOBODY_ID, issue_grant
-from test_write_privileges import CAPABILITY, CAPABILITY_NAME
+from permission_support import CAPABILITY, CAPABILITY_NAME, NOBODY_ID, issue_grant
 
 pytestmark = requires_root
 

@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import signal
 import subprocess
 import sys
 import threading
@@ -11,19 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from harness import wait_until
 from mount_support import MIB, acquire_leases, expect_errno, requires_root, run, start_python, wait_for_causes
-
-PRELUDE = """import ctypes, mmap, os, signal, sys, threading, time
-descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
-"""
-MAPPING_SCRIPT = """os.ftruncate(descriptor, 8192)
-libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
-address = ctypes.c_void_p(libc.mmap(None, 8192, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0))
-os.close(descriptor)
-worker = threading.Thread(target=ctypes.memset, args=(address, 1, 4096)); worker.start(); worker.join()
-"""
-KILL_STATEMENT = "os.kill(os.getpid(), signal.SIGKILL)"
+from writer_support import (KILL_STATEMENT, MAPPING_SCRIPT, PRELUDE, check_causes, kill_mapper_without_dirty_pages,
+                            make_handler_script, run_writer, use_old_pidfds, wait_until_blocked)
 
 
 @pytest.fixture
@@ -31,19 +21,6 @@ def assets_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3)
     cluster.run("volume", "create", "assets", "--quota", "4M")
     return cluster
-
-
-def run_writer(path, script, *command_prefix):
-    subprocess.run([*command_prefix, sys.executable, "-c", PRELUDE + script, path], timeout=60)
-
-
-def check_causes(cluster, expected_causes):
-    """Waits until no file is open, and compares the remaining marks."""
-    def get_causes():
-        return {entry["path"]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", "assets")}
-
-    wait_until(lambda: "open" not in get_causes().values(), "all files are closed")
-    assert get_causes() == expected_causes
 
 
 @contextlib.contextmanager
@@ -60,14 +37,6 @@ def pause_followers(cluster):
     finally:
         for name in names:
             cluster.resume_node(name)
-
-
-def wait_until_blocked(process):
-    def is_blocked():
-        with open(f"/proc/{process.pid}/wchan") as file:
-            return file.read() == "request_wait_answer"
-
-    wait_until(is_blocked, f"process {process.pid} waits for the mount")
 
 
 def test_open_whose_truncation_times_out_does_not_release_an_empty_file(assets_cluster):
@@ -185,26 +154,6 @@ def test_killed_mapper_is_noticed_after_its_writing_thread_has_ended(assets_clus
     run_writer(root / "whole", MAPPING_SCRIPT)
     run_writer(root / "unmapped", MAPPING_SCRIPT + "libc.msync(address, 8192, 4); libc.munmap(address, 8192)")
     check_causes(assets_cluster, {"/killed": "writer-killed"})
-
-
-def use_old_pidfds(cluster, tmp_path, *compiler_options):
-    run("gcc", "-shared", "-fPIC", *compiler_options, "-o", tmp_path / "mock.so",
-        Path(__file__).with_name("mock_linux_6_12.c"))
-    cluster.command_prefix = ["env", f"LD_PRELOAD={tmp_path}/mock.so"]
-
-
-def kill_mapper_without_dirty_pages(mount, signal_number=signal.SIGKILL):
-    writer = start_python(PRELUDE + MAPPING_SCRIPT + "libc.msync(address, 8192, 4); print(flush=True); input()",
-                          mount.path / "texture")
-    assert writer.stdout.readline()
-    # The writer is reaped before the mount reads the RELEASE.
-    mount_process_id = mount.get_pid()
-    os.kill(mount_process_id, signal.SIGSTOP)
-    try:
-        writer.send_signal(signal_number)
-        writer.wait(60)
-    finally:
-        os.kill(mount_process_id, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("mock_options", [
@@ -329,11 +278,6 @@ def test_process_that_is_killed_after_a_truncation_by_path_leaves_no_mark(assets
     check_causes(assets_cluster, {})
 
 
-def make_handler_script(handler):
-    return f"""signal.signal(signal.SIGTERM, lambda *_: {handler})
-os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)"""
-
-
 def test_writer_that_exits_from_a_signal_handler_marks_its_file(assets_cluster):
     root = assets_cluster.mount("assets").path
     run_writer(root / "143", make_handler_script("os._exit(143)"))
@@ -358,22 +302,6 @@ def test_killed_writer_that_the_mount_may_not_trace_marks_its_file(assets_cluste
     for name, ending in (("killed", KILL_STATEMENT), ("whole", "os._exit(0)")):
         run_writer(root / name, script + ending, "setpriv", "--reuid=1000", "--regid=1000", "--clear-groups")
     check_causes(assets_cluster, {"/killed": "writer-killed"})
-
-
-@pytest.fixture
-def namespaced_root(assets_cluster):
-    """The mount point of a mount that runs in its own PID namespace."""
-    root = assets_cluster.root / "namespaced.mount"
-    root.mkdir()
-    options = ["--foreground", "--config", assets_cluster.config, "--state-directory", root.with_suffix(".state")]
-    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "assets", root,
-                           *options]) as mount:
-        try:
-            wait_until(lambda: os.path.ismount(root), f"{root} is mounted")
-            yield root
-        finally:
-            subprocess.run(["fusermount3", "-uzq", root], check=False)
-            mount.kill()
 
 
 @requires_root

@@ -8,12 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from directory_support import rename_between_directories
+from lock_support import pause_mount
 from mount_support import MIB, requires_root, run
-from test_mount_lock_release import pause_mount
-from test_mount_mixed_access import submit_waiting_call
-from test_mount_page_cache import PAGE
-from test_mount_reads_into_mappings import map_new_file, read_to_address
-from test_mount_remote_moves import rename_between_directories
+from page_cache_support import PAGE, map_new_file, read_to_address, submit_waiting_call
 
 pytestmark = requires_root
 

@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from directory_support import has_rename_gap, mount_in_pid_namespace
 from harness import wait_until
 from mount_support import requires_root, run_concurrently
-from test_mount_directory_entries import has_rename_gap, mount_in_pid_namespace
 
 
 @pytest.fixture

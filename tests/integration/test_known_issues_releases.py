@@ -8,10 +8,9 @@ import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from mount_support import requires_root
-from release_support import SmallChannel, kill_supervisors, start_job
-from test_interrupted_writers import (KILL_STATEMENT, MAPPING_SCRIPT, check_causes, kill_mapper_without_dirty_pages,
-                                      run_writer, use_old_pidfds)
-from test_release_jobs import STALE_MESSAGE, format_orphan_script
+from release_support import STALE_MESSAGE, SmallChannel, format_orphan_script, kill_supervisors, start_job
+from writer_support import (KILL_STATEMENT, MAPPING_SCRIPT, check_causes, kill_mapper_without_dirty_pages, run_writer,
+                            use_old_pidfds)
 
 
 @pytest.fixture

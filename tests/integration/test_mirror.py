@@ -10,10 +10,9 @@ import signal
 import pytest
 
 from harness import wait_until
-from test_monitoring import fetch_metrics
-from test_transfer import MIB, create_varied_tree, describe_tree
-
-SMALL_CLUSTER = ("--stores", 4, "--gateways", 2, "--sites", 1)
+from mirror_support import SMALL_CLUSTER, export_file, get_error, import_file, list_snapshots, run_mirror
+from monitoring_support import fetch_metrics
+from transfer_support import MIB, create_varied_tree, describe_tree
 
 
 @pytest.fixture
@@ -26,31 +25,6 @@ def source(create_cluster):
 @pytest.fixture
 def target(create_cluster):
     return create_cluster(*SMALL_CLUSTER)
-
-
-def run_mirror(source, target, *volumes):
-    return source.run_json("mirror", *(volumes or ["assets"]), "--to", target.config)[0]
-
-
-def import_file(cluster, location, content):
-    (cluster.root / "upload").write_bytes(content)
-    cluster.run("import", "--ignore-times", cluster.root / "upload", location)
-
-
-def export_file(cluster, location):
-    cluster.run("export", "--ignore-times", location, cluster.root / "download")
-    return (cluster.root / "download").read_bytes()
-
-
-def list_snapshots(cluster, *options):
-    snapshots = cluster.run_json("snapshot", "list", "assets", *options)
-    return [(snapshot["name"], snapshot["creation_time"]) for snapshot in snapshots]
-
-
-def get_error(cluster, *arguments):
-    result = cluster.run(*arguments, check=False)
-    assert result.returncode != 0
-    return result.stderr
 
 
 def start_slow_round(source, target, *options):

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from test_mirror import export_file, import_file, list_snapshots, run_mirror
-from test_transfer import MIB
+from mirror_support import export_file, import_file, list_snapshots, run_mirror
+from transfer_support import MIB
 
 TIMEOUT = 120
 

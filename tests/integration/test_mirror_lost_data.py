@@ -6,11 +6,10 @@ import shutil
 import pytest
 
 from harness import wait_until
+from mirror_support import export_file, get_error, import_file, list_snapshots, run_mirror
 from mount_support import requires_root
 from test_format_fixture import start_archived_cluster
-from test_mirror import export_file, get_error, import_file, list_snapshots, run_mirror
-from test_transfer import MIB
-from test_transfer_fidelity import damage_file, start_damaged_cluster
+from transfer_support import MIB, damage_file, start_damaged_cluster
 
 MARKER = b"content that the test damages"
 

@@ -9,8 +9,6 @@ import shutil
 import socket
 import subprocess
 import threading
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 import pytest
@@ -19,6 +17,7 @@ from selenium.webdriver.chrome.service import Service
 
 from harness import wait_until
 from harness.processes import ROWAN_BINARY
+from monitoring_support import fetch, fetch_metrics
 from mount_support import start_python
 
 ALERTS_PATH = Path(__file__).resolve().parents[2] / "deploy/alerts.yml"
@@ -77,21 +76,6 @@ def browser():
         options.add_argument(f"--{flag}")
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
         yield driver
-
-
-def fetch(url, **options):
-    """Returns the status code and the body."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(urllib.request.Request(url, **options), timeout=30) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
-
-
-def fetch_metrics(url):
-    lines = [line.rsplit(" ", 1) for line in fetch(url + "metrics")[1].splitlines() if not line.startswith("#")]
-    return {series: float(value) for series, value in lines}
 
 
 def list_node_urls(dashboard):

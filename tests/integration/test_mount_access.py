@@ -5,25 +5,17 @@ import os
 import shutil
 import stat
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from mount_support import MIB, expect_errno, requires_root, run, run_as_user
-
-NOBODY_ID = 65534
+from permission_support import NOBODY_ID, issue_grant
 
 
 def run_in_mount_namespace(script, **options):
     command = ["unshare", "--mount", "sh", "-ec", script]
     return subprocess.run(command, capture_output=True, text=True, timeout=120, **options)
-
-
-def issue_grant(cluster, *options):
-    config = cluster.run_json("access", "issue", "host", cluster.root / "host")["config"]
-    cluster.run("access", "grant", "host", "--volume", "shots", "--write", *options)
-    return Path(config)
 
 
 @requires_root

@@ -11,7 +11,7 @@ import pytest
 
 from harness import run_rowan, wait_until
 from mount_support import MIB, expect_errno, requires_root, run, start_python
-from test_mount_takeover import CHANGING_SCRIPT, RESTARTS, is_locked
+from takeover_support import CHANGING_SCRIPT, RESTARTS, is_locked
 
 VOLUMES = ["assets", "shots"]
 

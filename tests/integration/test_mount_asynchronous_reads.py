@@ -13,11 +13,8 @@ import time
 import pytest
 
 from mount_support import requires_root
-from test_mount_kernel_state import MS_SYNC, pause_nodes
-from test_mount_page_cache import PAGE
-from test_mount_reads_into_mappings import map_new_file
-from test_mount_slow_callers import repeat_in_process
-from test_mount_split_calls import IO_GETEVENTS, IO_SETUP, IO_SUBMIT, LIBC
+from page_cache_support import MS_SYNC, PAGE, map_new_file, pause_nodes
+from system_call_support import IO_GETEVENTS, IO_SETUP, IO_SUBMIT, LIBC, repeat_in_process
 
 PAGE_COUNT = 150
 IOCB_FLAG_RESFD = 1

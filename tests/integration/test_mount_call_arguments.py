@@ -15,8 +15,7 @@ from pathlib import Path
 import pytest
 
 from mount_support import MIB, expect_errno, requires_root
-from test_mount_page_cache import RWF_NOAPPEND, append_bytes
-from test_mount_remote_moves import namespaced_mounts  # noqa: F401
+from page_cache_support import RWF_NOAPPEND, append_bytes
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.read.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t]
@@ -161,7 +160,7 @@ def test_files_that_grow_together_share_the_search_for_their_readers(shots_clust
 
 @requires_root
 @pytest.mark.parametrize("call", ["open", "rename"])
-def test_hidden_call_succeeds_with_two_names_that_another_host_has_renamed(namespaced_mounts, call):  # noqa: F811
+def test_hidden_call_succeeds_with_two_names_that_another_host_has_renamed(namespaced_mounts, call):
     local, remote = namespaced_mounts
     (remote / "frame.tmp").write_text("content")
     (remote / "latest.tmp").symlink_to("frame")
@@ -222,7 +221,7 @@ def test_squashed_root_cannot_link_another_users_privileged_file(squashed_paths)
 
 @requires_root
 @pytest.mark.xfail(reason="client4-10: a WRITE lacks the flags of its call", raises=AssertionError)
-def test_noappend_flag_of_a_hidden_call_holds(namespaced_mounts):  # noqa: F811
+def test_noappend_flag_of_a_hidden_call_holds(namespaced_mounts):
     test_noappend_flag_holds_at_the_size_before_another_hosts_append(namespaced_mounts)
 
 

@@ -1,6 +1,5 @@
 """Names stay usable although the kernel keeps entries and inodes that no longer match the volume."""
 
-import contextlib
 import errno
 import os
 import signal
@@ -14,7 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from directory_support import has_rename_gap, mount_in_pid_namespace
+from harness import wait_until
 from mount_support import acquire_leases, requires_root, run
 
 
@@ -23,22 +23,6 @@ def shots_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2)
     cluster.run("volume", "create", "shots")
     return cluster
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, name, *options):
-    """Like a mount that root did not make, it cannot read the kernel stacks of its callers."""
-    path = cluster.root / f"{name}.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state"), *options]
-    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path,
-                           *options]) as process:
-        try:
-            wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-            yield path
-        finally:
-            subprocess.run(["fusermount3", "-uzq", path], check=False)
-            process.kill()
 
 
 @pytest.mark.parametrize("is_replaced", [False, True], ids=["rmdir", "rename"])
@@ -102,11 +86,6 @@ def test_reverted_directory_has_its_files_after_a_restart_during_its_removal(sho
         assert os.listdir(shot) == ["scene"]
     finally:
         os.close(descriptor)
-
-
-def has_rename_gap(rename_times):
-    """Whether two successive renames took over 2 s, after which a mount without its caller's stack may give ESTALE."""
-    return any(end_time - start_time > 2 for start_time, end_time in zip(rename_times, rename_times[2:]))
 
 
 def read_below_moved_directory_beside_other_renames(first, second):

@@ -3,7 +3,6 @@
 ROWAN_EXERCISER_SEEDS and ROWAN_EXERCISER_ROUNDS lengthen the run.
 """
 
-import ctypes
 import errno
 import hashlib
 import mmap
@@ -14,6 +13,7 @@ from dataclasses import dataclass
 
 import pytest
 
+from exerciser_support import punch_hole
 from mount_support import acquire_leases, rename_with_flags
 
 SEED_COUNT = int(os.environ.get("ROWAN_EXERCISER_SEEDS", 1))
@@ -21,7 +21,6 @@ ROUND_COUNT = int(os.environ.get("ROWAN_EXERCISER_ROUNDS", 4))
 OPERATIONS_PER_ROUND = 100
 MAX_HANDLE_COUNT = 8
 NAMES = "abcdef"
-PUNCH_HOLE_AND_KEEP_SIZE = 3
 
 
 def capture_result(function, *arguments):
@@ -48,12 +47,6 @@ def describe_path(path):
 def read_status(path):
     status = path.lstat()
     return status.st_ino, status.st_nlink, status.st_blocks, status.st_mtime_ns, status.st_ctime_ns
-
-
-def punch_hole(descriptor, offset, length):
-    if ctypes.CDLL(None, use_errno=True).fallocate(descriptor, PUNCH_HOLE_AND_KEEP_SIZE, ctypes.c_long(offset),
-                                                   ctypes.c_long(length)) != 0:
-        raise OSError(ctypes.get_errno(), "fallocate")
 
 
 def write_mapping(descriptor, offset, data):

@@ -13,9 +13,8 @@ import subprocess
 import pytest
 
 from harness import ROWAN_BINARY, wait_until
-from mount_support import (acquire_leases, expect_errno, requires_root, run, run_as_user, run_concurrently,
-                           start_python)
-from test_mount_permissions import ACCESS_ACL, ACL_GROUP_OBJ, ACL_OTHER, ACL_USER_OBJ, LIBC, Identity, call_as
+from mount_support import acquire_leases, expect_errno, requires_root, run, run_as_user, run_concurrently, start_python
+from permission_support import ACCESS_ACL, ACL_GROUP_OBJ, ACL_OTHER, ACL_USER_OBJ, LIBC, Identity, call_as
 
 pytestmark = requires_root
 

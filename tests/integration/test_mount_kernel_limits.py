@@ -13,10 +13,9 @@ from pathlib import Path
 import pytest
 
 from mount_support import MIB, requires_root, run, run_concurrently
-from test_mount_kernel_state import LIBC, MS_SYNC, map_beyond_end
-from test_mount_page_cache import PAGE, append_bytes
-from test_mount_split_calls import (IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform,
-                                    mount_with_page_limit, write_up_to_size_limit)
+from page_cache_support import LIBC, MS_SYNC, PAGE, append_bytes, map_beyond_end
+from system_call_support import (IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform,
+                                 mount_with_page_limit, write_up_to_size_limit)
 
 
 @pytest.mark.xfail(reason="KB12: a mapping stays stale while its mount is stopped", raises=AssertionError)

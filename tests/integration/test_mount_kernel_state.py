@@ -16,17 +16,15 @@ from pathlib import Path
 
 import pytest
 
+from exerciser_support import punch_hole
 from harness import wait_until
 from mount_support import MIB, acquire_leases, expect_errno, requires_root, run, start_python
-from test_mount_exerciser import punch_hole
-from test_mount_page_cache import INTERFERENCE_SCRIPT, PAGE, append_bytes, count_resident_pages, read_with_sendfile
-from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
+from page_cache_support import (INTERFERENCE_SCRIPT, LIBC, MS_SYNC, PAGE, USER_ID, act_as_user, append_bytes,
+                                count_resident_pages, create_unreadable_buffer, is_waiting_for_mount, map_beyond_end,
+                                pause_nodes, read_with_sendfile, write_with_repetition)
+from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-LIBC.mmap.restype = ctypes.c_void_p
-MS_SYNC = 4
 ROUND_COUNT = 20
-USER_ID = 1234
 # Such a mount cannot watch its open files, like any mount of a cluster below feature version 4.
 with_and_without_leases = pytest.mark.parametrize("options", [[], ["--no-leases"]], ids=["leases", "no-leases"])
 
@@ -47,56 +45,10 @@ def paths(clients):
     return [client.path / "file" for client in clients]
 
 
-@contextlib.contextmanager
-def map_beyond_end(file, length):
-    """Unlike Python's mmap, this neither checks the size nor duplicates the descriptor."""
-    address = ctypes.c_void_p(LIBC.mmap(None, ctypes.c_size_t(length), mmap.PROT_READ | mmap.PROT_WRITE,
-                                        mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)))
-    try:
-        yield (ctypes.c_char * length).from_address(address.value)
-    finally:
-        LIBC.munmap(address, ctypes.c_size_t(length))
-
-
-@contextlib.contextmanager
-def act_as_user():
-    os.seteuid(USER_ID)
-    try:
-        yield
-    finally:
-        os.seteuid(0)
-
-
-@contextlib.contextmanager
-def pause_nodes(cluster, names):
-    for name in names:
-        cluster.pause_node(name)
-    try:
-        yield
-    finally:
-        for name in names:
-            cluster.resume_node(name)
-
-
 def assert_rounds_are_fresh(is_round_fresh):
     """A writer stops waiting for a mount that gets no CPU time for 0.5 s, so a few rounds may be stale."""
     results = [is_round_fresh(index) for index in range(ROUND_COUNT)]
     assert results.count(False) <= ROUND_COUNT // 5, results
-
-
-def write_with_repetition(write_buffers, file, data):
-    while (result := write_buffers(file.fileno(), [bytearray(data)])) != len(data):
-        assert result == -errno.EINTR
-
-
-def create_unreadable_buffer():
-    buffer = mmap.mmap(-1, PAGE)
-    assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(buffer)), ctypes.c_size_t(PAGE), 0) == 0
-    return buffer
-
-
-def is_waiting_for_mount(task_directory):
-    return any(name in (task_directory / "wchan").read_text() for name in ("request_wait_answer", "fuse"))
 
 
 @pytest.mark.old_kernel

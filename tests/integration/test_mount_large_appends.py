@@ -8,18 +8,7 @@ import os
 import pytest
 
 from mount_support import MIB
-from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
-
-
-def append_asynchronously(descriptor, content):
-    """Repeats the call after EINTR, which a write at an outdated size gets."""
-    buffer = mmap.mmap(-1, len(content))
-    buffer.write(content)
-    write_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND)
-    results = [write_buffers(descriptor, [buffer])]
-    if results == [-errno.EINTR]:
-        results.append(write_buffers(descriptor, [buffer]))
-    assert results[-1] == len(content)
+from system_call_support import IOCB_CMD_PWRITEV, append_asynchronously, create_asynchronous_call
 
 
 @pytest.mark.parametrize("size", [4096, 128 << 10], ids=["truncation", "extension"])

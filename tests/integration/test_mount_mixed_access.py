@@ -8,7 +8,6 @@ import os
 import shutil
 import struct
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,20 +16,11 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB
-from test_mount_kernel_state import LIBC, MS_SYNC, is_waiting_for_mount, map_beyond_end, pause_nodes
-from test_mount_overtaken_replies import store_and_flush
-from test_mount_page_cache import PAGE, append_bytes, count_resident_pages
-from test_mount_slow_callers import repeat_in_process
+from page_cache_support import (LIBC, MS_SYNC, PAGE, append_bytes, count_resident_pages, map_beyond_end, pause_nodes,
+                                store_and_flush, submit_waiting_call)
+from system_call_support import repeat_in_process
 
 COUNTER = struct.Struct(">Q")
-
-
-def submit_waiting_call(executor, function, *arguments):
-    """Returns the call's future once it waits for its mount."""
-    task_directory = Path(f"/proc/self/task/{executor.submit(threading.get_native_id).result()}")
-    result = executor.submit(function, *arguments)
-    wait_until(lambda: is_waiting_for_mount(task_directory), "the call waits")
-    return result
 
 
 def test_copy_keeps_mapped_stores_to_other_bytes_of_its_page(mounts):

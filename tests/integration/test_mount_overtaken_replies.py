@@ -14,9 +14,9 @@ import pytest
 
 from harness import wait_until
 from mount_support import requires_root
-from test_mount_kernel_state import LIBC, MS_SYNC, USER_ID, act_as_user, create_unreadable_buffer, map_beyond_end
-from test_mount_page_cache import PAGE
-from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
+from page_cache_support import (LIBC, MS_SYNC, PAGE, USER_ID, act_as_user, create_unreadable_buffer, map_beyond_end,
+                                store_and_flush)
+from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE, STATX_SIZE_OFFSET = 0x1000, 0x4000, 0x200, 40
 
@@ -138,11 +138,6 @@ def test_kernel_has_a_truncation_that_overtakes_an_extension(clients, extend_fil
             wait_until(lambda: os.fstat(remote.fileno()).st_size == 4000, "the extension has committed")
             remote.truncate(100)
         wait_until(lambda: read_cached_size(local) == 100, "the kernel has the size of the truncation", 10)
-
-
-def store_and_flush(mapping):
-    mapping[500:505] = b"store"
-    assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
 
 
 def is_store_after_overtaken_truncation_saved(clients):

@@ -1,7 +1,6 @@
 """Calls that use the kernel's cached pages or size of a live file return only bytes that the file has had."""
 
 import contextlib
-import ctypes
 import errno
 import mmap
 import os
@@ -14,9 +13,8 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, expect_errno, run, start_python
-
-PAGE = mmap.PAGESIZE
-RWF_NOAPPEND = 0x20
+from page_cache_support import (INTERFERENCE_SCRIPT, PAGE, RWF_NOAPPEND, append_bytes, count_resident_pages,
+                                read_with_sendfile)
 
 # Prints the number of copies that had a zero byte, and the number of distinct sizes that it saw.
 COPIER_SCRIPT = """
@@ -44,51 +42,6 @@ while not select.select([sys.stdin], [], [], 0)[0]:
     wrong_count += 0 in data
     sizes.add(len(data))
 print(wrong_count, len(sizes))
-"""
-
-# Repeats one call on the file. None writes a zero byte.
-INTERFERENCE_SCRIPT = """
-import ctypes, mmap, os, select, sys
-path, method = sys.argv[1:]
-flags = {"copy": os.O_RDWR, "write_only_copy": os.O_WRONLY, "append": os.O_WRONLY | os.O_APPEND}.get(method, 0)
-file, output = os.open(path, flags), os.memfd_create("output")
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
-with open(path + ".source", "w+b", 0) as source_file:
-    source_file.write(b"y")
-    source = os.dup(source_file.fileno())
-
-def call_link():
-    os.link(path, path + ".link")
-    os.unlink(path + ".link")
-
-def call_copy():
-    os.copy_file_range(source, file, 1, 0, 0)
-
-# Unlike a copy into a file that may be mapped, it never becomes a write.
-call_write_only_copy = call_copy
-
-def call_chmod():
-    os.fchmod(file, 0o644)
-
-def call_fstat():
-    os.fstat(file)
-
-def call_append():
-    os.write(file, b"y")
-
-def call_truncate():
-    os.truncate(path, 0)
-
-def call_fault():
-    # A fault without read-ahead. Within a call, a page after the end gives EFAULT instead of SIGBUS.
-    address = ctypes.c_void_p(libc.mmap(None, 1 << 15, mmap.PROT_READ, mmap.MAP_PRIVATE, file, ctypes.c_long(0)))
-    libc.madvise(address, 1 << 15, mmap.MADV_RANDOM)
-    libc.pwrite(output, address, 1 << 15, ctypes.c_long(0))
-    libc.munmap(address, 1 << 15)
-
-while not select.select([sys.stdin], [], [], 0.001)[0]:
-    globals()["call_" + method]()
 """
 
 # Splices the end of standard input in a tight loop, until it sees "!". Exits with 1 if it sees a zero byte first.
@@ -121,11 +74,6 @@ def count_wrong_copies(path, method, write_function, copier_count=2):
     return sum(wrong_count for wrong_count, _ in results)
 
 
-def read_with_sendfile(file):
-    with open(os.memfd_create("copy"), "rb", 0) as output:
-        return os.pread(output.fileno(), os.sendfile(output.fileno(), file.fileno(), 0, MIB), 0)
-
-
 @contextlib.contextmanager
 def open_in_other_process(path):
     """Receives the descriptor through a socket, from an opener that stays alive."""
@@ -138,21 +86,9 @@ def open_in_other_process(path):
         yield file
 
 
-def append_bytes(path, data):
-    with open(path, "ab") as file:
-        file.write(data)
-
-
 def rewrite_file(path, rewrite_count):
     for index in range(rewrite_count):
         path.write_bytes(b"x" * (1 + index * 997 % 20000))
-
-
-def count_resident_pages(mapping):
-    states = (ctypes.c_ubyte * (len(mapping) // PAGE))()
-    address = ctypes.byref(ctypes.c_char.from_buffer(mapping))
-    assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(len(mapping)), states) == 0
-    return sum(state & 1 for state in states)
 
 
 @pytest.mark.parametrize("writer_index", [0, 1], ids=["same-host", "other-host"])

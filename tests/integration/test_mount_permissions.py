@@ -15,45 +15,18 @@ import pytest
 
 from mount_support import (RENAME_EXCHANGE, RENAME_NOREPLACE, acquire_leases, expect_errno, rename_with_flags,
                            requires_root, run)
+from permission_support import (ACCESS_ACL, ACL_GROUP, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, ACL_USER, ACL_USER_OBJ,
+                                CLONE_NEWUSER, DEFAULT_ACL, LIBC, Identity, call_as)
 
 pytestmark = requires_root
-
-LIBC = ctypes.CDLL(None, use_errno=True)
 USER_IDS, GROUP_IDS = [0, 1001, 1002, 1003], [0, 2001, 2002, 2003]
 CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER, CAP_FSETID = range(5)
 CAP_SETUID = 7
 IN_CREATE = 0x100
-CAPABILITY_VERSION, PR_SET_KEEPCAPS, CLONE_NEWUSER = 0x20080522, 8, 0x10000000
-ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_MASK, ACL_OTHER = (1 << bit for bit in range(6))
-ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
 DIRECTORIES = ["a", "b", "a/c", "a/empty", "b/empty"]
 FILES = ["file", "a/file", "b/file", "a/c/file"]
 SEED_COUNT = int(os.environ.get("ROWAN_PERMISSION_SEEDS", 25))
 STEP_COUNT = 40
-
-Identity = collections.namedtuple("Identity", "user_id group_id groups capabilities", defaults=[(), ()])
-
-
-def call_as(identity, directory, function):
-    """Returns the errno of `function`, or 0, from a child process that has `identity` and works in `directory`."""
-    if process_id := os.fork():
-        return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
-    exit_code = 255
-    try:
-        os.chdir(directory)
-        os.setgroups(identity.groups)
-        os.setgid(identity.group_id)
-        assert LIBC.prctl(PR_SET_KEEPCAPS, 1, 0, 0, 0) == 0
-        os.setuid(identity.user_id)
-        mask = sum(1 << capability for capability in identity.capabilities)
-        assert LIBC.capset(struct.pack("Ii", CAPABILITY_VERSION, 0), struct.pack("6I", mask, mask, 0, 0, 0, 0)) == 0
-        try:
-            function()
-            exit_code = 0
-        except OSError as error:
-            exit_code = error.errno
-    finally:
-        os._exit(exit_code)
 
 
 def draw_identity(generator):

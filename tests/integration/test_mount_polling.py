@@ -10,7 +10,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB
-from test_mount_page_cache import PAGE, count_resident_pages
+from page_cache_support import PAGE, count_resident_pages
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 READ_BYTES = 16 * PAGE

@@ -16,12 +16,9 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from lock_support import pause_mount
 from mount_support import requires_root, run, start_python
-from test_mount_kernel_state import pause_nodes
-from test_mount_lock_release import pause_mount
-from test_mount_mixed_access import submit_waiting_call
-from test_mount_page_cache import PAGE
-from test_mount_reads_into_mappings import map_new_file, read_to_address
+from page_cache_support import PAGE, map_new_file, pause_nodes, read_to_address, submit_waiting_call
 
 pytestmark = [requires_root, pytest.mark.usefixtures("deadlock_watchdog")]
 

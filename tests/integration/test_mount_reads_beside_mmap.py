@@ -13,9 +13,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import requires_root, run
-from test_mount_kernel_state import pause_nodes
-from test_mount_page_cache import PAGE
-from test_mount_reads_into_mappings import map_new_file, read_to_address
+from page_cache_support import PAGE, map_new_file, pause_nodes, read_to_address
 
 pytestmark = [requires_root, pytest.mark.usefixtures("deadlock_watchdog")]
 

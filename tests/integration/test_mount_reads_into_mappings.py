@@ -1,6 +1,5 @@
 """A synchronous read into a shared mapping succeeds and is saved, whatever drops the mapping's pages meanwhile."""
 
-import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -15,26 +14,10 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, requires_root
-from test_mount_kernel_state import LIBC, MS_SYNC, pause_nodes
-from test_mount_mixed_access import submit_waiting_call
-from test_mount_page_cache import PAGE
-from test_mount_slow_callers import repeat_in_process
+from page_cache_support import LIBC, MS_SYNC, PAGE, map_new_file, pause_nodes, read_to_address, submit_waiting_call
+from system_call_support import repeat_in_process
 
 pytestmark = [requires_root, pytest.mark.usefixtures("deadlock_watchdog")]
-
-
-@contextlib.contextmanager
-def map_new_file(path, size):
-    """Yields the file, its mapping and the mapping's address."""
-    with open(path, "w+b", 0) as file:
-        file.truncate(size)
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            yield file, mapping, ctypes.addressof(ctypes.c_char.from_buffer(mapping))
-
-
-def read_to_address(descriptor, address, length, offset):
-    """Unlike Python's own functions, it does not repeat the call after EINTR."""
-    return LIBC.pread(descriptor, ctypes.c_void_p(address), ctypes.c_size_t(length), ctypes.c_long(offset))
 
 
 def test_read_from_another_mount_into_a_mapping_is_saved(shots_cluster, mounts):

@@ -6,13 +6,12 @@ import ctypes
 import errno
 import os
 import random
-import subprocess
 import threading
 import time
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from directory_support import rename_between_directories
 from mount_support import requires_root
 
 AT_FDCWD = -100
@@ -26,22 +25,6 @@ def shots_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2)
     cluster.run("volume", "create", "shots")
     return cluster
-
-
-@pytest.fixture
-def namespaced_mounts(shots_cluster):
-    """A mount in its own PID namespace, which gets no thread id for the test's calls, and another host's mount."""
-    path = shots_cluster.root / "namespaced.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", shots_cluster.config, "--state-directory", path.with_suffix(".state")]
-    process = subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path, *options])
-    try:
-        wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-        yield path, shots_cluster.mount("shots").path
-    finally:
-        subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", path], check=False)
-        process.kill()
-        process.wait()
 
 
 def test_directory_can_be_renamed_after_remote_move_and_return(mounts):
@@ -106,29 +89,6 @@ def test_moved_directory_stays_open_after_unrelated_rename(mounts, exchanged_nam
     finally:
         os.close(outer)
         os.close(inner)
-
-
-@contextlib.contextmanager
-def rename_between_directories(root):
-    """Keeps the kernel's rename lock of the mount at `root` busy."""
-    for name in ("left/other", "right"):
-        (root / name).mkdir(parents=True)
-    is_finished = threading.Event()
-
-    def rename_repeatedly():
-        while not is_finished.is_set():
-            os.rename(root / "left/other", root / "right/other")
-            os.rename(root / "right/other", root / "left/other")
-
-    os.rename(root / "left/other", root / "right/other")
-    os.rename(root / "right/other", root / "left/other")
-    renamer = threading.Thread(target=rename_repeatedly)
-    renamer.start()
-    try:
-        yield
-    finally:
-        is_finished.set()
-        renamer.join()
 
 
 @pytest.mark.parametrize("is_taken_over", [False, True], ids=["own-rename", "takeover"])

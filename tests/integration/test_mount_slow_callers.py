@@ -3,33 +3,13 @@
 import contextlib
 import errno
 import mmap
-import multiprocessing
 import os
 import time
 
 from harness import wait_until
 from mount_support import MIB, requires_root, run
-from test_mount_kernel_state import pause_nodes
-from test_mount_page_cache import PAGE
-from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
-
-
-@contextlib.contextmanager
-def repeat_in_process(function):
-    """Calls `function` in a loop of a child process, which must not fail."""
-    def run_loop():
-        while not is_stopped.is_set():
-            function()
-
-    is_stopped = multiprocessing.Event()
-    process = multiprocessing.Process(target=run_loop)
-    process.start()
-    try:
-        yield process
-    finally:
-        is_stopped.set()
-        process.join()
-    assert process.exitcode == 0
+from page_cache_support import PAGE, pause_nodes
+from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call, repeat_in_process
 
 
 def test_reply_to_fchmod_does_not_zero_a_page_in_a_pipe(shots_cluster):

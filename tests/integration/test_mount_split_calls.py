@@ -1,15 +1,11 @@
 """Calls that a kernel before Linux 6.13 splits into several FUSE requests are still atomic and fresh."""
 
-import contextlib
 import ctypes
 import errno
 import itertools
 import mmap
 import os
-import platform
 import re
-import resource
-import struct
 import subprocess
 import threading
 from functools import partial
@@ -19,13 +15,11 @@ import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from mount_support import MIB, acquire_leases, requires_root, run_concurrently
+from system_call_support import (IOCB_CMD_PWRITEV, LIBC, build_page_limit_script, create_asynchronous_call, is_uniform,
+                                 mount_with_page_limit, write_up_to_size_limit)
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
-IOCB_CMD_PREADV, IOCB_CMD_PWRITEV = 7, 8
 WRITE_COUNT = 30
 RECORD_COUNT = 6
-PAGE_LIMIT_PATH = "/proc/sys/fs/fuse/max_pages_limit"
 # The offset within a page, the length and the count of a call's buffers.
 SHAPES = {"unaligned": (100, MIB, 1), "segments": (0, 100, 300), "equal parts": (0, 64, 1024)}
 
@@ -37,31 +31,9 @@ def allocate_buffers(shape, value=0):
     return memory, [memory[index * length:(index + 1) * length] for index in range(count)]
 
 
-def is_uniform(data):
-    return bytes(data).count(data[0]) == len(data)
-
-
 def read_at_position(descriptor, buffers):
     os.lseek(descriptor, 0, os.SEEK_SET)
     return os.readv(descriptor, buffers)
-
-
-def create_asynchronous_call(command=IOCB_CMD_PREADV, flags=0):
-    """Returns a function that reads or writes through io_submit, whose buffers and flags /proc does not show."""
-    context, one = ctypes.c_ulong(), ctypes.c_long(1)
-    assert LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
-
-    def submit_call(descriptor, buffers):
-        vectors = ctypes.create_string_buffer(b"".join(
-            struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer)) for buffer in buffers))
-        request = ctypes.create_string_buffer(
-            struct.pack("12xIH2xIQQ", flags, command, descriptor, ctypes.addressof(vectors), len(buffers)), 64)
-        event = (ctypes.c_int64 * 4)()
-        assert LIBC.syscall(IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
-        assert LIBC.syscall(IO_GETEVENTS, context, one, one, event, None) == 1
-        return event[2]
-
-    return submit_call
 
 
 def race_reads_with_writes(mounts, shape, read_functions):
@@ -222,15 +194,6 @@ def test_failed_asynchronous_write_truncates_nothing(shots_cluster, error_number
         assert paths[1].read_bytes() == b""
 
 
-def build_page_limit_script(cluster, page_count, command):
-    """For a new mount namespace. A file stands in for the sysctl, which all tests on this machine share."""
-    (limit_path := cluster.root / "limit").write_text(str(page_count))
-    # The namespace drops its copies of other tests' mounts, which would keep their processes alive.
-    return f"""umount --all --lazy --no-canonicalize --types fuse.rowan,fuseblk.rowan || true
-        [ ! -e {PAGE_LIMIT_PATH} ] || mount --bind -o ro {limit_path} {PAGE_LIMIT_PATH}
-        {command}"""
-
-
 @requires_root
 @pytest.mark.parametrize("option", ["", "--allow-split-io"])
 def test_caller_outside_the_pid_namespace_reads_only_on_request(shots_cluster, option):
@@ -251,19 +214,6 @@ def test_caller_outside_the_pid_namespace_reads_only_on_request(shots_cluster, o
                 assert error.value.errno == errno.EOPNOTSUPP
         finally:
             namespace.kill()
-
-
-@contextlib.contextmanager
-def mount_with_page_limit(cluster, page_count, volume="shots"):
-    """Yields the paths of two mounts whose requests hold `page_count` pages."""
-    script = build_page_limit_script(cluster, page_count, "echo ready; read line")
-    with subprocess.Popen(["unshare", "--mount", "--propagation=private", "sh", "-ec", script], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as namespace:
-        assert namespace.stdout.readline() == b"ready\n"
-        cluster.command_prefix = ["nsenter", "--mount", f"--target={namespace.pid}"]
-        clients = [cluster.mount(volume) for _ in range(2)]
-        assert "joins their parts" in (clients[0].state_directory / "log").read_text()
-        yield [Path(f"/proc/{namespace.pid}/root{client.path}") for client in clients]
 
 
 @requires_root
@@ -304,16 +254,6 @@ def race_appends(mounts, append_record, record_bytes):
 
 def check_appends_are_atomic(mounts, append_record):
     assert [length for length in race_appends(mounts, append_record, 2 * MIB) if length % (2 * MIB)] == []
-
-
-def write_up_to_size_limit(file, length):
-    """The mount does not join a call that RLIMIT_FSIZE shortens, and does not see which request is its last."""
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (file.tell() + length, limits[1]))
-    try:
-        assert file.write(mmap.mmap(-1, length + MIB)) == length
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 @requires_root

@@ -8,8 +8,8 @@ import signal
 import pytest
 
 from harness import wait_until
+from lock_support import FileUser, can_lock
 from mount_support import expect_errno
-from test_mount_lock_release import FileUser, can_lock
 
 
 @pytest.mark.parametrize(("options", "is_taken"), [([], False), (["--write-back"], False), ([], True)],

@@ -1,28 +1,11 @@
 """The commands that `volume promote` prints leave the source's newest grants and releases, in any order."""
 
 import os
-import shlex
 
 import pytest
 
 from harness import wait_until
-
-VOLUMES = ("assets", "legacy")
-
-
-@pytest.fixture
-def clusters(create_cluster):
-    primary, standby = (create_cluster("--stores", 3, "--gateways", 1, "--sites", 1) for _ in range(2))
-    for volume in VOLUMES:
-        primary.run("volume", "create", volume)
-    return primary, standby
-
-
-def recover_volumes(cluster, volumes):
-    for volume in volumes:
-        for command in cluster.run_json("volume", "promote", volume)["recovery_commands"]:
-            if not command.startswith("#"):
-                cluster.run(*shlex.split(command)[1:])
+from mirror_support import VOLUMES, list_grants, recover_volumes
 
 
 def switch_clusters(source, target):
@@ -31,10 +14,6 @@ def switch_clusters(source, target):
     source.run("mirror", *VOLUMES, "--to", target.config)
     recover_volumes(target, VOLUMES)
     target.run("mirror", *VOLUMES, "--to", source.config, "--resync")
-
-
-def list_grants(cluster):
-    return sorted(cluster.run_json("access", "list")["grants"], key=str)
 
 
 @pytest.mark.parametrize("order", [VOLUMES, VOLUMES[::-1]], ids=["outdated_last", "outdated_first"])

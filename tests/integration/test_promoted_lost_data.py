@@ -3,8 +3,8 @@
 import pytest
 
 from harness import wait_until
-from test_mirror import import_file
-from test_transfer_fidelity import damage_file
+from mirror_support import import_file
+from transfer_support import damage_file
 
 CONTENT = b"content that the test damages"
 

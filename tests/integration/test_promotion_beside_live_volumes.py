@@ -2,10 +2,7 @@
 
 import pytest
 
-import test_outdated_mirrors
-from test_outdated_mirrors import VOLUMES, list_grants, recover_volumes
-
-clusters = test_outdated_mirrors.clusters
+from mirror_support import VOLUMES, list_grants, recover_volumes
 
 
 @pytest.mark.parametrize("is_promoted", [True, False], ids=["promoted", "mirror"])

@@ -1,6 +1,5 @@
 """`release exec`: a job reads its own release or gets an error, and keeps its signals and output."""
 
-import errno
 import os
 import signal
 import subprocess
@@ -10,9 +9,7 @@ import pytest
 
 from harness import ROWAN_BINARY
 from mount_support import requires_root
-from release_support import SmallChannel, kill_supervisors, start_job
-
-STALE_MESSAGE = os.strerror(errno.ESTALE)
+from release_support import STALE_MESSAGE, SmallChannel, format_orphan_script, kill_supervisors, start_job
 
 
 @pytest.fixture
@@ -20,11 +17,6 @@ def channel(create_cluster, fuse):
     channel = SmallChannel(create_cluster)
     channel.publish("one")
     return channel
-
-
-def format_orphan_script(path):
-    """The subshell outlives its parent, and reads `path` after a line of input."""
-    return f"exec 3<&0; (echo started; read line <&3; cat {path}) & wait"
 
 
 def test_pin_does_not_apply_to_another_channel_on_the_same_path(channel):

@@ -11,8 +11,7 @@ import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from harness.cluster import Client
-from release_support import SmallChannel
-from test_release_state_disk import freeze_disk, state_disk  # noqa: F401
+from release_support import SmallChannel, freeze_disk
 
 
 @pytest.fixture
@@ -34,7 +33,7 @@ def test_file_below_snapshots_opens_through_a_fenced_gateway(create_cluster, fus
             cluster.run("gateway", "unfence", "gateway-0")
 
 
-def test_slow_walk_through_current_outlasts_its_release(state_disk, channel, request):  # noqa: F811
+def test_slow_walk_through_current_outlasts_its_release(state_disk, channel, request):
     cluster, root = channel.cluster, channel.cluster.root / "assets"
     channel.publish("one")
     cluster.run("release", "retain", "assets", 1)

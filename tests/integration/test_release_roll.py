@@ -12,7 +12,6 @@ import signal
 import socket
 import struct
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,6 +19,7 @@ import pytest
 
 from harness import CommandError, run_rowan, wait_until
 from harness.network import Network, count_tcp_bytes, supports_namespaces
+from release_support import repeat_in_threads
 
 ROLL_SECONDS = int(os.environ.get("ROWAN_ROLL_SECONDS", 5))
 VOLUMES = ("props", "sets")
@@ -91,26 +91,6 @@ class Show:
         else:
             saved_path.replace(path)
         self.cluster.start_node(name)
-
-
-@contextlib.contextmanager
-def repeat_in_threads(*steps):
-    """Calls each of `steps` repeatedly until the block ends, and then raises the first failure."""
-    stop_event = threading.Event()
-
-    def repeat_step(step):
-        while not stop_event.wait(0.02):
-            step()
-        step()
-
-    with ThreadPoolExecutor(len(steps)) as executor:
-        futures = [executor.submit(repeat_step, step) for step in steps]
-        try:
-            yield
-        finally:
-            stop_event.set()
-        for future in futures:
-            future.result()
 
 
 class Reader:

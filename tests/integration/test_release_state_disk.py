@@ -15,6 +15,7 @@ import pytest
 
 from harness import Client, stop_process, wait_until
 from mount_support import MIB, expect_errno
+from release_support import freeze_disk
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -35,29 +36,6 @@ def fail_disk(directory):
     fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
     os.close(descriptor)
     yield
-
-
-@contextlib.contextmanager
-def freeze_disk(directory):
-    subprocess.run(["fsfreeze", "--freeze", directory], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["fsfreeze", "--unfreeze", directory], check=True)
-
-
-@pytest.fixture
-def state_disk(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
-    if os.geteuid() != 0:
-        pytest.skip("needs root")
-    image, directory = tmp_path / "image", tmp_path / "disk"
-    directory.mkdir()
-    subprocess.run(["mkfs.ext4", "-q", image, "128M"], check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
-    image.unlink()
-    yield directory
-    subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 @pytest.mark.parametrize("inject_fault", [fill_disk, fail_disk, freeze_disk])

@@ -4,8 +4,8 @@ import os
 import shutil
 
 from harness import wait_until
-from test_mirror import export_file, get_error, import_file
-from test_transfer import MIB, create_varied_tree, describe_tree
+from mirror_support import export_file, get_error, import_file
+from transfer_support import MIB, create_varied_tree, describe_tree
 
 
 def list_snapshot_names(cluster):

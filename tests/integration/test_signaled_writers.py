@@ -13,7 +13,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, requires_root, start_python, try_lock
-from test_interrupted_writers import PRELUDE, check_causes, make_handler_script, run_writer, wait_until_blocked
+from writer_support import PRELUDE, check_causes, make_handler_script, run_writer, wait_until_blocked
 
 pytestmark = [requires_root, pytest.mark.skipif("tracefs" not in Path("/proc/filesystems").read_text(),
                                                 reason="the kernel has no tracepoints")]

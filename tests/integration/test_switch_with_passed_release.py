@@ -2,12 +2,8 @@
 
 import pytest
 
-import test_outdated_mirrors
 from harness import wait_until
-from test_mirror import get_error, import_file
-from test_outdated_mirrors import recover_volumes
-
-clusters = test_outdated_mirrors.clusters
+from mirror_support import get_error, import_file, recover_volumes
 
 
 def publish_restored_snapshot(primary, standby):

@@ -9,9 +9,9 @@ import subprocess
 
 import pytest
 
-from harness import CommandError, run_rowan, wait_until
+from harness import run_rowan, wait_until
 from harness.processes import ROWAN_BINARY
-from test_transfer import MIB, create_files, create_many_files, describe_tree, list_files
+from transfer_support import MIB, create_files, create_many_files, damage_file, describe_tree, list_files
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change user")
 OTHER_USER = 2001
@@ -325,31 +325,6 @@ def test_keep_going_passes_an_xattr_without_room(cluster, source):
     result = run_with_prefix(cluster, prefix, "export", "assets", cluster.root / "copy", "--keep-going")
     assert '"a/frame": cannot set xattr' in result.stderr and "1 of the entries failed" in result.stderr
     assert list_files(cluster.root / "copy") == ["b/frame"]
-
-
-def start_damaged_cluster(cluster):
-    """A store may find the damage at once. The cluster is then never healthy, but must have no other problem."""
-    try:
-        cluster.start("--timeout", 10)
-    except CommandError as error:
-        assert "is not healthy" in str(error)
-
-        def has_only_damage():
-            findings = cluster.try_json("status").get("findings")
-            return findings is not None and all(" objects " in finding["description"] for finding in findings)
-
-        wait_until(has_only_damage, "the damage is the only problem")
-
-
-def damage_file(cluster, marker):
-    """Corrupts every copy of the data that contains `marker`."""
-    wait_until(lambda: cluster.run_json("fsck")["under_replicated_object_count"] == 0, "all copies are stored")
-    cluster.stop()
-    for path in cluster.directory.glob("nodes/store-*/data/objects/segments/*"):
-        with path.open("r+b") as file:
-            if (offset := file.read().find(marker)) >= 0:
-                os.pwrite(file.fileno(), bytes(len(marker)), offset)
-    start_damaged_cluster(cluster)
 
 
 def test_keep_going_passes_a_lost_file_and_import_repairs_it(cluster, source):

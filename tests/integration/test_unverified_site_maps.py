@@ -8,8 +8,8 @@ import struct
 
 from harness import wait_until
 from mount_support import requires_root
+from page_cache_support import count_resident_pages
 from test_format_fixture import FRAME, start_archived_cluster
-from test_mount_page_cache import count_resident_pages
 from test_unconfirmed_upgrade import cache_frame, confirm_upgrade
 
 pytestmark = requires_root

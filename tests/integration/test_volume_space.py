@@ -9,8 +9,8 @@ import signal
 import pytest
 
 from harness import CommandError, wait_until
+from monitoring_support import fetch, fetch_metrics
 from mount_support import requires_root
-from test_monitoring import fetch, fetch_metrics
 
 MIB = 1 << 20
 SPACE_KEYS = ("size_bytes", "used_bytes", "quota_bytes", "snapshot_bytes")

@@ -3,15 +3,12 @@
 import mmap
 import os
 import stat
-import struct
 import subprocess
 
 from mount_support import requires_root
+from permission_support import CAPABILITY, CAPABILITY_NAME
 
 pytestmark = requires_root
-CAPABILITY_NAME = "security.capability"
-# cap_net_raw+ep
-CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
 CHANGES = {"write": "os.write(descriptor, b'new')", "truncate": "os.ftruncate(descriptor, 1)",
            "allocate": "os.posix_fallocate(descriptor, 0, 1 << 20)"}
 

@@ -1,7 +1,7 @@
 """Appends before the confirmation, while a write cannot be conditional on the file's size."""
 
 from harness import wait_until
-from test_mount_large_appends import append_asynchronously
+from system_call_support import append_asynchronously
 
 
 def test_asynchronous_append_during_a_revert_follows_the_restored_content(create_cluster, old_release):

@@ -8,7 +8,7 @@ import pytest
 
 import check_rolling_upgrade
 from harness import wait_until
-from test_full_meta_disks import XATTR_NAME, create_files
+from space_support import XATTR_NAME, create_files
 
 old_cluster = check_rolling_upgrade.old_cluster
 

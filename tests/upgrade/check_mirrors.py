@@ -5,7 +5,7 @@ import os
 import pytest
 
 from harness import wait_until
-from test_outdated_mirrors import VOLUMES, list_grants, recover_volumes
+from mirror_support import VOLUMES, list_grants, recover_volumes
 
 
 @pytest.fixture

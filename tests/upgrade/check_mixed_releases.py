@@ -16,13 +16,11 @@ import pytest
 
 from harness import wait_until
 from harness.network import Network
+from lock_support import FileUser, can_lock
 from mount_support import MIB, expect_errno, requires_root
-from test_drain_waits import start_long_drain
-from test_interrupted_writers import wait_until_blocked
-from test_mount_kernel_state import write_with_repetition
-from test_mount_lock_release import FileUser, can_lock
-from test_mount_page_cache import append_bytes
-from test_mount_split_calls import IOCB_CMD_PWRITEV, create_asynchronous_call
+from page_cache_support import append_bytes, write_with_repetition
+from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
+from writer_support import start_long_drain, wait_until_blocked
 
 NODE_HOSTS = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 0, "store-1": 1, "store-2": 2, "gateway-0": 3}
 CLIENT_HOST = 4

@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from cut_support import CONTENT, OVERLAPPING_WRITER, run_writer
 from harness import ROWAN_BINARY, run_rowan, wait_until
 from mount_support import expect_errno
-from test_cuts import CONTENT, OVERLAPPING_WRITER, run_writer
 from workload import TIMEOUT, Workload, create_volumes, generate_data, start_clients, wait_until_consistent
 
 NEW_RELEASE = ()
