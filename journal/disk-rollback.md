@@ -31,7 +31,7 @@ that answered, and never below a commit that a peer or a witness reported. One o
 | 1 | A majority of the voters, not counting the member (2 of 3, 3 of 5), answer and are not recovering themselves | One round trip |
 | 2 | All other voters answer, and the witnesses have been asked, whether or not any answered | At most 300 ms |
 | 3 | A majority as in rule 1 answers, and so does a majority of the known witnesses | 1 s |
-| 4 | Enough voters for a quorum with the member answer, and so does a majority of the known witnesses; in a shard [also every gateway](bug-kb3-old-meta-disk.md) | 1 s |
+| 4 | Enough voters for a quorum with the member answer, and so does a majority of the known witnesses; in a shard [also every gateway](bugs/servers/kb3-old-meta-disk.md) | 1 s |
 | 5 | The catalog says that the shard has never run, and the member and enough voters for a quorum hold only the founding entry | One round trip |
 
 A member that starts with only the founding entry may be a second copy of the directory from `cluster init`. It uses

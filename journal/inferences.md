@@ -82,7 +82,7 @@ model test accepted them. Evidence from `fs/fuse/dir.c` at Linux commit `b212829
 | | Delay writes until the caller has applied its reply | Reasoned. The write that overtakes it may have returned already. |
 | | Delay writes, and `stat` the inode by handle until the kernel's copy is right | Chosen. It costs one validation for each change of permissions. |
 | EPERM for a new owner's `fchmod` | Update the kernel before acknowledging the revocation | Impossible: a revocation precedes the commit, so the new owner is not known yet. |
-| | Poll from 1 ms after the revocation, for open inodes | Left a window, which a second round of acknowledgements after each `chown` has closed: `bug-KB22-stale-owner-and-mode.md`. |
+| | Poll from 1 ms after the revocation, for open inodes | Left a window, which a second round of acknowledgements after each `chown` has closed: `bugs/mounts/KB22-stale-owner-and-mode.md`. |
 | A refused write removed `security.capability` | Remove it in the write's own commit | Chosen. |
 
 A request has no supplementary groups, and the thread id of a caller outside the PID namespace is 0. So a CREATE that finds a file whose

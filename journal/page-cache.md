@@ -115,12 +115,12 @@ A splice that races with a truncation to the middle of a page can see the zeroed
 An open kept nothing, so it emptied other processes' mappings. It now keeps the pages unless `content_version` has changed.
 `mmap` itself still drops them for a handle that bypasses the cache, inside the kernel.
 
-Open files were first polled every 500 ms, and are now watched: see `bug-KB12-stale-mappings.md`.
+Open files were first polled every 500 ms, and are now watched: see `bugs/page-cache/KB12-stale-mappings.md`.
 
 ## `RWF_APPEND`
 
 The request does not carry the flag, so two hosts that took turns kept `135` of `012345`. Reading `/proc/TID/syscall` for
-every write would cost a thread hop. Instead, a write at the kernel's size is conditional (`bug-mount-10-append-flag-at-stale-size.md`), and only a
+every write would cost a thread hop. Instead, a write at the kernel's size is conditional (`bugs/page-cache/mount-10-append-flag-at-stale-size.md`), and only a
 conflict looks at the call.
 
 AIO and io_uring hide the flag, and still lost those appends. Such a write now fails with EINTR if the conflict has revealed a larger size,
@@ -132,7 +132,7 @@ mount keeps the sizes that it has replaced since the last write. Keeping only th
 
 Records still vanished, 63 of 400, and the refusal itself was the cause. After any failed asynchronous write beyond its size, the kernel truncates the file to
 that size (`fuse_do_truncate` in `fuse_direct_IO`). So a write that a quota refused had always removed other hosts' appends. That SETATTR equals the one of
-`ftruncate`. `bug-KB1-truncation-after-failed-write.md` has the remedy.
+`ftruncate`. `bugs/unfinished-files/KB1-truncation-after-failed-write.md` has the remedy.
 
 ## A growth that never finished
 
@@ -141,7 +141,7 @@ after a fault has read a padded page. Another host had meanwhile truncated the f
 and one came during each search of `/proc`. The simulator reproduces it. Now only a page that ends below the new size causes a
 repetition, and the growth then continues to the file's current size.
 
-That is not possible where the kernel takes the size unconditionally: after this host's write or CREATE. `bug-KB35-append-beside-faults.md` has those.
+That is not possible where the kernel takes the size unconditionally: after this host's write or CREATE. `bugs/page-cache/KB35-append-beside-faults.md` has those.
 
 ## Replies that the kernel never discards
 

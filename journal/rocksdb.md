@@ -8,7 +8,7 @@ column family, no write-ahead log, no ingestion and no range deletions. Only the
 | A flush without a log is durable and atomic | It holds. `FlushJob` syncs the table and the directory, and then commits by one manifest record. |
 | `Flush` returns success only when it is done | Not after a recovery from a full disk: `WaitForFlushMemTables` can leave its loop early. `Sync` also checks the memtable count. |
 | Damage is reported as corruption | No. Flipping each bit of a small store found an abort: `ReadTablePropertiesHelper` parses a table's properties before it verifies them, and Debian's build has assertions. `CheckTableProperties` now verifies that block first. |
-| An iterator reports every error | Not one at the first block of a table, unless it ignores range deletions: [meta-A](bug-meta-A-move-drops-records.md). |
+| An iterator reports every error | Not one at the first block of a table, unless it ignores range deletions: [meta-A](bugs/servers/meta-A-move-drops-records.md). |
 | A damaged manifest is an error | Not if its last record looks incomplete: the store opens at an earlier flush. A Raft member compares the checkpoint with its log, and asks for a snapshot. |
 | Damage is found without a read | No: only compactions read cold tables. Meta servers now verify one table per second, once an hour. `DB::VerifyChecksum` cannot be interrupted, so closing the store would wait for it. |
 | A background error is final | A full disk is retried by RocksDB. Any other I/O error or corruption is fatal, and the owner reopens the store. |

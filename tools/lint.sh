@@ -23,6 +23,7 @@ check_cpp() {
 }
 
 run_linter clang-format check_format
+run_linter journal-index tools/index_journal.py --check
 run_linter flake8 /usr/bin/python3 -m flake8 .
 run_linter mypy /usr/bin/python3 -m mypy
 run_linter clang-tidy check_cpp

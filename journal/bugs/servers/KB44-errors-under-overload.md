@@ -1,7 +1,7 @@
 # KB44: writes failed under overload
 
-**Found by** an aging benchmark ([read path](read-path.md)), whose sessions reached the bound of 16,384 results. Clients now wait below that
-bound ([slow nodes](slow-nodes.md)).
+**Found by** an aging benchmark ([read path](../../read-path.md)), whose sessions reached the bound of 16,384 results. Clients now wait below that
+bound ([slow nodes](../../slow-nodes.md)).
 
 **Not reproduced.** `rowan bench load` wrote to a new volume of 64 MiB through one gateway, with all nodes on two cores of a busy machine.
 

@@ -1,6 +1,6 @@
 # gate10-2: before `cluster upgrade`, an old grant still squashed root for good
 
-- **Found by:** an independent model-run test of [the earlier fix](bug-old-grant-squash.md).
+- **Found by:** an independent model-run test of [the earlier fix](old-grant-squash.md).
 - **Symptom:** Root got EACCES for its own file after the outage had ended.
 - **Cause:** Below feature version 4, a gateway without the catalog did not set `is_name_uncacheable`, so its grant passed for current.
 - **Fix:** It sets the field at any feature version.

@@ -1,6 +1,6 @@
 # KB34: a site and a gateway may have ended without a log line
 
-**Found by** earlier development: one run of `test_release_roll.py`, and one with 3,000 connections ([admission](admission.md)). No log was kept.
+**Found by** earlier development: one run of `test_release_roll.py`, and one with 3,000 connections ([admission](../../admission.md)). No log was kept.
 
 **Not reproduced.** Both attempts had a load average of about 100.
 

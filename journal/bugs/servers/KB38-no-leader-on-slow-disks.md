@@ -1,6 +1,6 @@
 # KB38: with slow disks a group has no leader for over 60 s
 
-**Found by** the simulations in [slow nodes](slow-nodes.md).
+**Found by** the simulations in [slow nodes](../../slow-nodes.md).
 
 **Shows** when the leader of three members is killed. The table counts the seeds, of 10, that had no leader yet.
 

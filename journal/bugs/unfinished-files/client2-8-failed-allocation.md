@@ -3,7 +3,7 @@
 - **Found by:** an independent model-run test of the clients.
 - **Symptom:** a program truncated a texture, got EDQUOT from `posix_fallocate` and closed it. Another was killed
   inside `open(O_CREAT)`. Both files were released empty.
-- **Cause:** as in `bug-history-3-interrupted-truncation.md`.
+- **Cause:** as in `bugs/unfinished-files/history-3-interrupted-truncation.md`.
 - **Fix:** the same. A refused allocation counts only if no write follows, because a program may reserve more than it
   needs.
 - **Cost:** none beyond that fix.

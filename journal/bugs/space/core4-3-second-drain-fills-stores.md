@@ -6,7 +6,7 @@
 
 **Cause.** The check of a drain counted only the bytes that move, and recoding to a narrower code could use the stores' reserve.
 
-**Fix.** The check [adds the growth](bug-shrink-1-layout-narrowed-on-stale-reports.md), also that of groups that an earlier drain has
+**Fix.** The check [adds the growth](shrink-1-layout-narrowed-on-stale-reports.md), also that of groups that an earlier drain has
 closed. Recoding that grows the data leaves the same headroom as recoding to copies.
 
 **Cost.** The drain is refused although a layout without a spare domain might just fit.

@@ -3,7 +3,7 @@
 - **Found by:** an earlier review; an independent model-run test of the known issues reproduced it.
 - **Symptom:** One server returned with an old disk while the other holder of a commit and its gateway were down. Reads
   returned the old content.
-- **Cause:** Rule 4 of [the recovery](disk-rollback.md) accepted any majority of the witnesses, but only the gateway
+- **Cause:** Rule 4 of [the recovery](../../disk-rollback.md) accepted any majority of the witnesses, but only the gateway
   knew of the last second's commits.
 - **Fix:** In a shard, rule 4 also needs an answer from every gateway. Exempting gateways that the topology calls down
   was rejected, because the old disk has an old topology too. The removal of a gateway

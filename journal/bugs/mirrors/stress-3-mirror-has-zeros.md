@@ -4,7 +4,7 @@
 
 **Showed as** zeros for half of a fragmented file in a mirror, after `rowan mirror` had succeeded.
 
-**Cause and fix:** the scan of [meta-A](bug-meta-A-move-drops-records.md), in `mirror_source.cc`. A mirror that was damaged so has
+**Cause and fix:** the scan of [meta-A](../servers/meta-A-move-drops-records.md), in `mirror_source.cc`. A mirror that was damaged so has
 holes, which are consistent, so `fsck` cannot find them. The changelog says to create mirrors again.
 
 **Test.** `ManyTablesTest.CachedScanIsCompleteOrFails`.

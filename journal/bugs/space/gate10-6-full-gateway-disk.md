@@ -1,7 +1,7 @@
 # A gateway with a full disk forgot a commit at a crash
 
 - **Found by:** an independent model-run test of the gateway.
-- **Symptom:** The gateway's disk was full before a worker's first commit. After [an old meta disk](bug-kb3-old-meta-disk.md) and
+- **Symptom:** The gateway's disk was full before a worker's first commit. After [an old meta disk](../servers/kb3-old-meta-disk.md) and
   a `kill -9` of the gateway within 50 ms of a write, reads returned the old content.
 - **Cause:** A worker creates its witness files at its first commit. It ignored ENOSPC, and acknowledged the commit.
 - **Fix:** If its flush finds no space, the worker waits until the node's witness record has its points. That record is overwritten

@@ -4,7 +4,7 @@
 
 **Showed as** 1,109 of 1,500 acknowledged xattrs that were absent once a refilled meta server led.
 
-**Cause and first fix:** [meta-A](bug-meta-A-move-drops-records.md). That leaves the replicas that 0.2 or 0.3 has damaged.
+**Cause and first fix:** [meta-A](meta-A-move-drops-records.md). That leaves the replicas that 0.2 or 0.3 has damaged.
 
 **Repair.** A log entry makes each member summarize a RocksDB snapshot of its store: a digest, and the number of totals that
 disagree with the records that they count. The leader has every replica that differs from the best one rebuilt

@@ -9,5 +9,5 @@
   volume by name for a client only with current grants; that lookup needs the catalog anyway.
 - **Cost:** Just after an outage, a new mount can wait for one heartbeat.
 - **Test:** `test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog`, `FindsNoVolumeWithAnOldGrant`.
-- **What remains:** While it is cut off, the gateway applies its old grant ([KB29](bug-KB29-revoked-server-keeps-serving.md)). A
+- **What remains:** While it is cut off, the gateway applies its old grant ([KB29](KB29-revoked-server-keeps-serving.md)). A
   mount whose process restarts meanwhile keeps the squash until a takeover.

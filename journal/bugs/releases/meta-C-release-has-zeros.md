@@ -4,7 +4,7 @@
 
 **Showed as** zeros in a published release of a large map, with no fault.
 
-**Cause and first fix:** [meta-A](bug-meta-A-move-drops-records.md).
+**Cause and first fix:** [meta-A](../servers/meta-A-move-drops-records.md).
 
 **Check.** A site adds up the balance of each difference that it applies, and refuses a snapshot unless that is 0. If the
 difference came from the shard, it tries the whole map next, because its base may be the damaged one.
