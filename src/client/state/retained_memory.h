@@ -31,7 +31,7 @@ enum class RecordKind : uint32_t {
   kRelease,
   kReleaseClient,
   kOpenFile,
-  kPageBaseline,
+  kPageBaseline,  // Only version 0.4 writes it.
   kSplitWrite,
   kBufferedFile,
   kLockDelegation,
@@ -47,6 +47,8 @@ enum class RecordKind : uint32_t {
   kRemovedDirectory,
   kWriteLease,
   kRepeatedCall,
+  kMappableName,
+  kCachedFile,
 };
 
 class RetainedRecord;

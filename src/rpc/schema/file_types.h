@@ -66,10 +66,20 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
-// A session takes kMapping for a file that it has both locked and mapped for writing, because such programs take the
-// mapping for shared memory. It conflicts with another session's kMapping and first lock on the file, whatever their
-// ranges, and ends with the session's last other lock.
-enum class LockType : uint8_t { kUnlocked, kShared, kExclusive, kMapping };
+enum class LockType : uint8_t {
+  kUnlocked,
+  kShared,
+  kExclusive,
+  // Only hosts of version 0.4 take it, for a file that they have both locked and mapped for writing. It conflicts with
+  // another session's kMapping and first lock on the file, and ends with the session's last other lock.
+  kMapping,
+  // A cache lock lets a host's kernel keep the file's pages: no other session can change the data or the size. It is
+  // independent of kShared and kExclusive (volume/operations/cache_locks.h). Feature version 5.
+  kSharedCache,
+  kExclusiveCache,
+};
+
+inline bool IsCacheLock(LockType type) { return type == LockType::kSharedCache || type == LockType::kExclusiveCache; }
 
 // An advisory lock, held by (session, owner). flock and fcntl locks do not conflict with each other.
 struct FileLock {

@@ -71,7 +71,8 @@ struct VolumeHeader {
   VersionHistory version_history;  // Feature version 4.
   // By the shard that has opened them, the sessions since `first_writer_version`. Feature version 4.
   std::map<GroupId, SessionsSinceFence> sessions_since_fence;
-  LogIndex last_deletion_index;  // As in rpc/schema/volume_name.h. Feature version 4.
+  LogIndex last_deletion_index;   // As in rpc/schema/volume_name.h. Feature version 4.
+  uint64_t cache_lock_count = 0;  // Of the lock records that have a cache lock. Feature version 5.
 };
 
 struct LiveVolume {
