@@ -5,7 +5,7 @@
   serve    on every machine: starts its servers in the background
   prepare  on the first host, before each wave: writes the asset version that the wave will publish
   run      on every machine, with one --start-at: prints its report, for tools/merge_wave_reports.py
-  programs on one host, after `prepare`: prints the seconds of the workloads of tools/benchmark_programs.py
+  programs on one host, after `prepare`: prints the seconds of the workloads of tools/benchmark.py programs
   local    as root: all steps on this machine, with a tenth of a farm slice's hosts and of its servers' bandwidth
 """
 
@@ -22,7 +22,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from benchmark_programs import WORKLOADS, Programs, create_user_directory
+from benchmarks.programs import WORKLOADS, Programs, create_user_directory
 from harness import ROWAN_BINARY, CommandError
 from harness.farm import CachedMooseFsMachine, Layout, Machine, MooseFsMachine, RowanMachine
 from harness.local_farm import LocalFarm, RoleSize, Variant
@@ -91,7 +91,7 @@ def parse_arguments() -> argparse.Namespace:
                      help="of Rowan's processes in --state-directory, after a third of the wave")
     run.add_argument("--in-namespace", action="store_true", help="count the CPU time of this network namespace only")
     programs.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
-    programs.add_argument("--files", type=int, default=800, metavar="COUNT", help="as in benchmark_programs.py")
+    programs.add_argument("--files", type=int, default=800, metavar="COUNT", help="as in tools/benchmark.py programs")
     for name, target, parsers in [("assets", "`rowan bench assets`", [prepare, local]),
                                   ("render", "`rowan bench render`", [run, local]),
                                   ("mount", "the shot mounts", [run, programs, local]),

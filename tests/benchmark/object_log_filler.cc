@@ -1,4 +1,4 @@
-// Creates a store's log with many one-byte objects, for tools/measure_store_restart.py. No shard has issued their
+// Creates a store's log with many one-byte objects, for tools/benchmark.py store-restart. No shard has issued their
 // generation, so they are never proven dead.
 // Usage: object_log_filler EMPTY_DIRECTORY OBJECT_COUNT VOLUME_ID GROUP_COUNT
 #include <absl/strings/numbers.h>

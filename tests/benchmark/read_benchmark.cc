@@ -1,7 +1,7 @@
 // Random reads of the files of one volume from one gateway or site, by many hosts without caches. It prints the reads
 // per second, and compares every byte with the directory from which the volume was imported.
 // Usage: read_benchmark CLIENT_CONFIG gateway|site NAME DIRECTORY READ_BYTES THREAD_COUNT SECONDS
-// NAME is the volume, and also the channel that has released it. tools/benchmark_workers.py runs this program.
+// NAME is the volume, and also the channel that has released it. tools/benchmark.py workers runs this program.
 #include <cstdlib>
 #include <deque>
 #include <filesystem>

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures publishing to many sites and reading releases on a host, on new local clusters, and prints a Markdown table.
 
 Every release is read back and compared. `host` needs `ninja -C build/release path_benchmark`. The clusters are below
@@ -17,7 +16,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark import start_cluster
+from benchmarks.standard import start_cluster
 from harness import ROWAN_BINARY, Cluster, wait_until
 from harness.network import count_tcp_bytes
 
@@ -195,7 +194,3 @@ def main() -> None:
     for name, values in samples.items():
         print(f"| {name} | {', '.join(f'{value:.3g}' for value in values)} |")
     print(f"\nLoad average at the end: {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores.")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times mirrors and failback over a long link, reverts and scheduled snapshots on two new local clusters.
 
 Both clusters are compared with the imported tree. It needs root, for network namespaces.
@@ -14,8 +13,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from benchmark import print_row
-from benchmark_transfer import COMMAND_TIMEOUT, create_tree
+from benchmarks.standard import print_row
+from benchmarks.transfer import COMMAND_TIMEOUT, create_tree
 from harness import Cluster, run_rowan
 from harness.long_link import ADDRESSES, create_long_link
 from harness.network import Namespace
@@ -121,7 +120,3 @@ def main() -> None:
               start_cluster_in(namespaces[0], ADDRESSES[0]) as source,
               start_cluster_in(namespaces[1], ADDRESSES[1]) as target):
             print_row([tree, *(f"{value:.2f}" for value in time_steps(source, target, *map(int, tree.split("x"))))])
-
-
-if __name__ == "__main__":
-    main()

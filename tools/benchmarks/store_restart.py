@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Kills and restarts one of three stores with many objects under load, and prints the latencies of each 5 s.
 
 The objects have one byte each, and come from `object_log_filler`, which `make test` builds. The stores share its files
@@ -10,12 +9,10 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
-import benchmark
-import measure_sustained
+from benchmarks import standard, sustained
 from harness import Cluster
 
 RESTARTED_STORE = "store-0"
@@ -28,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--objects", type=int, default=50_000_000, help="objects per store (default: %(default)s)")
     parser.add_argument("--rate", type=int, default=22_000, help="operations per second (default: %(default)s)")
     parser.add_argument("--filler", type=Path, help="the path of object_log_filler",
-                        default=Path(__file__).parents[1] / "build/release/tests/object_log_filler")
+                        default=Path(__file__).parents[2] / "build/release/tests/object_log_filler")
     return parser.parse_args()
 
 
@@ -64,12 +61,12 @@ def evict_cached_pages(directory: Path) -> None:
 def main() -> int:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with benchmark.start_cluster("--gateways=2", "--stores=3", "--sites=0", "--set=cache_size=32M") as cluster:
+    with standard.start_cluster("--gateways=2", "--stores=3", "--sites=0", "--set=cache_size=32M") as cluster:
         filler_directory = cluster.directory / "filler"
         fill_stores(cluster, arguments, filler_directory)
         command = ["--json", "bench", "load", "--warmup=0", "--size=256M", "--threads=1"]
         cluster.run(*command, "--duration=0")
-        start_time = int(time.time()) + measure_sustained.SESSION_OPEN_SECONDS
+        start_time = int(time.time()) + sustained.SESSION_OPEN_SECONDS
         load = cluster.spawn(*command, f"--duration={END_SECOND}", f"--start-at={start_time}",
                              f"--rate={arguments.rate}")
         time.sleep(max(0, start_time + KILL_SECOND - time.time()))
@@ -77,18 +74,14 @@ def main() -> int:
         evict_cached_pages(filler_directory)
         time.sleep(max(0, start_time + RESTART_SECOND - time.time()))
         cluster.start_node(RESTARTED_STORE)
-        output, errors = load.communicate(timeout=benchmark.COMMAND_TIMEOUT)
-        report = benchmark.parse_report("Store restart", output.decode(), errors.decode())
+        output, errors = load.communicate(timeout=standard.COMMAND_TIMEOUT)
+        report = standard.parse_report("Store restart", output.decode(), errors.decode())
         for second in range(0, END_SECOND, INTERVAL_SECONDS):
-            cells = measure_sustained.format_client_cells(report["timeline"][second:second + INTERVAL_SECONDS])
-            measure_sustained.print_row({"from s": str(second), **cells}, with_header=second == 0)
-        cpu_seconds = measure_sustained.read_process_counters(cluster.get_pid(RESTARTED_STORE))["cpu_seconds"]
+            cells = sustained.format_client_cells(report["timeline"][second:second + INTERVAL_SECONDS])
+            sustained.print_row({"from s": str(second), **cells}, with_header=second == 0)
+        cpu_seconds = sustained.read_process_counters(cluster.get_pid(RESTARTED_STORE))["cpu_seconds"]
         print("Read p99 of each second, in ms:", *(f"{second['read_ms']['p99']:.1f}" for second in report["timeline"]))
         print(f"Killed at {KILL_SECOND} s and restarted at {RESTART_SECOND} s; {cpu_seconds:.1f} s of CPU since then; "
               f"{cluster.measure_disk_bytes('store') / 2**30:.1f} GiB on the stores; "
               f"{report['errors']} errors, {report['wrong_answers']} wrong answers")
     return 1 if report["errors"] or report["wrong_answers"] else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

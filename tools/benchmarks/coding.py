@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Compares erasure coding with three copies on new local clusters, and prints one line per figure.
 
 The clusters are below $TMPDIR, which needs about 30 GiB. The designs are "copies", "coded" (the default of a volume)
@@ -17,7 +16,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from benchmark import HOST_COUNT, start_cluster
+from benchmarks.standard import HOST_COUNT, start_cluster
 from harness import Cluster, run_rowan, wait_until
 from harness.block_workloads import run_fio
 from harness.network import count_tcp_bytes
@@ -219,7 +218,3 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     for name in arguments.only:
         measurements[name](arguments)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times import, export and the deletion of a snapshot on a new local cluster, and prints a table.
 
 The export is compared with the source. The cluster and both trees are below $TMPDIR.
@@ -13,7 +12,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from benchmark import print_row, start_cluster
+from benchmarks.standard import print_row, start_cluster
 from harness import Cluster
 
 FILES_PER_DIRECTORY = 100
@@ -66,7 +65,3 @@ def main() -> None:
         with start_cluster("--sites", "0") as cluster:
             create_tree(cluster.root / "source", file_count, file_bytes)
             print_row([tree, *(f"{seconds:.2f}" for seconds in time_steps(cluster, cluster.root / "source"))])
-
-
-if __name__ == "__main__":
-    main()

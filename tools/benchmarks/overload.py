@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-import benchmark
+from benchmarks import standard
 from harness import Cluster, CommandError, wait_until
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -26,7 +26,7 @@ LIGHT_HOST = ("--size=2G", "--threads=1", "--sessions=1", "--rate=200")
 def start_cluster(gateway_count: int) -> Iterator[Cluster]:
     """Raises CommandError at the end if a node has logged a crash, or has ended without one."""
     options = (f"--gateways={gateway_count}", "--stores=5", "--sites=0", "--set", "cache_size=128M")
-    with benchmark.start_cluster(*options) as cluster:
+    with standard.start_cluster(*options) as cluster:
         yield cluster
         for name in cluster.list_nodes():
             if not cluster.find_pid(name):
@@ -132,7 +132,3 @@ def main() -> None:
     for name in arguments.only:
         for line in measurements[name](arguments):
             print(line, flush=True)
-
-
-if __name__ == "__main__":
-    main()

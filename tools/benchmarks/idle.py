@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures an idle local cluster: the size of its nodes, and then the latency of single changes through a mount.
 
 The cluster is below $TMPDIR, and $ROWAN_BINARY selects another build.
@@ -14,7 +13,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from benchmark import start_cluster
+from benchmarks.standard import start_cluster
 from harness import Cluster
 
 SETTLING_SECONDS = 12
@@ -78,7 +77,3 @@ def main() -> None:
     with start_cluster(*arguments.cluster_options) as cluster:
         print_node_sizes(cluster, arguments.duration)
         print_latencies(cluster)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,10 +1,10 @@
-#!/usr/bin/python3
 """Measures how the warm calls of one mount scale with their callers, and prints a Markdown table of calls per second.
 
 It needs the target `caller_benchmark` in the build directory of $ROWAN_BINARY. In brackets is the mount's CPU time per
 call, in microseconds.
 """
 
+import argparse
 import os
 import subprocess
 import time
@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark import start_cluster
+from benchmarks.standard import start_cluster
 from harness import ROWAN_BINARY, Client
 
 CALLER_COUNTS = [1, 4, 16, 32]
@@ -53,6 +53,7 @@ def measure_stall(client: Client, call: Callable[[], object], restart: Callable[
 
 
 def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with start_cluster() as cluster:
         cluster.run("volume", "create", "assets")
         live = cluster.mount("assets")
@@ -75,7 +76,3 @@ def main() -> None:
         for name, client, call in calls:
             print(f"Longest {name}: {measure_stall(client, call, Client.kill_server):.0f} ms at a SIGKILL, "
                   f"{measure_stall(client, call, Client.start):.0f} ms at a takeover")
-
-
-if __name__ == "__main__":
-    main()

@@ -8,8 +8,8 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from benchmarks.overload import add_aging_argument, measure_sustained_rate, run_load, start_cluster
 from harness import Cluster, wait_until
-from measure_overload import add_aging_argument, measure_sustained_rate, run_load, start_cluster
 
 LOAD_OPTIONS = ("--threads=6", "--sessions=48", "--size=2G")
 LOAD_FRACTION = 0.7
@@ -81,7 +81,3 @@ def main() -> None:
                 cluster.wait_until_healthy()
                 wait_until(lambda: is_leadership_balanced(cluster), "each meta server leads a shard")
                 print(f"{role}: {measure_fault(cluster, choose_node(cluster, role), fault, rate)}", flush=True)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,12 +1,12 @@
-#!/usr/bin/python3
 """Times `rowan volume audit` on a local cluster, with 100,000 and with 1,000,000 records."""
 
+import argparse
 import os
 import subprocess
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from benchmark_operations import report_duration
+from benchmarks.operations import report_duration
 from harness import ROWAN_BINARY, Cluster
 
 MOUNT_COUNT = 4
@@ -38,6 +38,7 @@ def measure_listings(cluster: Cluster, record_count: int) -> None:
 
 
 def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
     cluster = Cluster()
     try:
         cluster.start("--sites", 0)
@@ -45,7 +46,3 @@ def main() -> None:
             measure_listings(cluster, record_count)
     finally:
         cluster.destroy()
-
-
-if __name__ == "__main__":
-    main()

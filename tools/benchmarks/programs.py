@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times real programs on a mount of each system, on new local clusters, and prints a table of seconds per run.
 
 A second mount checks each result, untimed. The systems take turns. The clusters are below $TMPDIR. Run it as root; the
@@ -21,7 +20,7 @@ from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
-from benchmark import ROWAN, print_row, start_two_mounts
+from benchmarks.standard import ROWAN, print_row, start_two_mounts
 from harness.peers import PEERS
 
 LOCAL = "local"
@@ -273,7 +272,3 @@ def main() -> None:
     for name in arguments.only:
         for count in arguments.files:
             print_row([name, str(count), *(", ".join(samples[name, count, system]) for system in arguments.systems)])
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times `mount --all`, `.snapshots`, subdirectory mounts or a Samba re-export on a new local cluster.
 
 Every file that is read is compared with what was written. All data is below $TMPDIR.
@@ -121,7 +120,3 @@ def main() -> None:
         subjects[arguments.subject](cluster, arguments.count)
     finally:
         cluster.destroy()
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Runs the peak load on a local cluster for minutes, and compares the last fifth of the run with the first tenth.
 
 The load is `rowan bench load`, which checks every answer. A row is printed for each interval as it ends, and the table
@@ -18,7 +17,6 @@ import re
 import signal
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 import urllib.request
@@ -27,7 +25,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import benchmark
+from benchmarks import standard
 from harness import Cluster
 
 MIB = 2**20
@@ -48,15 +46,15 @@ def parse_arguments() -> argparse.Namespace:
     for name, default, description in [
         ("--duration", 600, "seconds of load, in ten intervals"),
         ("--rate", 0, "offered operations per second; 0 is a closed loop"),
-        ("--depth", benchmark.LOAD_OPTIONS["--depth"], "operations in flight in a closed loop"),
+        ("--depth", standard.LOAD_OPTIONS["--depth"], "operations in flight in a closed loop"),
         ("--reads-per-write", 10.0, "0 is only writes"),
         ("--volumes", 1, "number of volumes"),
         ("--size-mib", 2048, "size of all volumes together"),
         ("--capacity-ratio", 10.0, "capacity of all stores together over --size-mib"),
         ("--cache-ratio", 0.5, "cache of all gateways together over --size-mib"),
         ("--snapshot-interval", 60, "seconds between snapshots, of which two are kept; 0 takes none"),
-        ("--gateways", benchmark.LOAD_GATEWAY_COUNT, "number of gateways"),
-        ("--stores", benchmark.LOAD_STORE_COUNT, "number of stores"),
+        ("--gateways", standard.LOAD_GATEWAY_COUNT, "number of gateways"),
+        ("--stores", standard.LOAD_STORE_COUNT, "number of stores"),
     ]:
         parser.add_argument(name, type=type(default), default=default, help=f"{description} (default: {default})")
     parser.add_argument("--in-memory", action="store_true", help="keep the cluster in /dev/shm instead of $TMPDIR")
@@ -155,8 +153,8 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> tuple[list[Samp
     thread_count = max(1, arguments.gateways * 3 // 4)
     options = {"--warmup": 0, "--volumes": arguments.volumes, "--size": f"{arguments.size_mib // arguments.volumes}M",
                "--threads": thread_count, "--sessions": thread_count * arguments.gateways}
-    command = ["--json", "bench", "load", *benchmark.merge_options(options, arguments.load_options)]
-    cluster.run(*command, "--duration=0", timeout=benchmark.COMMAND_TIMEOUT)
+    command = ["--json", "bench", "load", *standard.merge_options(options, arguments.load_options)]
+    cluster.run(*command, "--duration=0", timeout=standard.COMMAND_TIMEOUT)
     nodes = cluster.run_json("status")["nodes"]
     start_time = int(time.time()) + SESSION_OPEN_SECONDS
     load = cluster.spawn(*command, f"--duration={arguments.duration}", f"--start-at={start_time}",
@@ -178,8 +176,8 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> tuple[list[Samp
                     rotations.append(executor.submit(rotate_snapshots, cluster, arguments.volumes, snapshot_number))
     for rotation in rotations:
         rotation.result()
-    output, errors = load.communicate(timeout=benchmark.COMMAND_TIMEOUT)
-    return samples, benchmark.parse_report("Sustained load", output.decode(), errors.decode())
+    output, errors = load.communicate(timeout=standard.COMMAND_TIMEOUT)
+    return samples, standard.parse_report("Sustained load", output.decode(), errors.decode())
 
 
 def print_summary(arguments: argparse.Namespace, samples: list[Sample], report: Any) -> None:
@@ -211,8 +209,8 @@ def main() -> int:
         tempfile.tempdir = "/dev/shm"
     capacity_mib = round(arguments.capacity_ratio * arguments.size_mib / arguments.stores)
     settings = ["http_address=127.0.0.1:0", f"store.capacity={capacity_mib}M", *arguments.set]
-    with benchmark.start_cluster(f"--gateways={arguments.gateways}", f"--stores={arguments.stores}", "--sites=0",
-                                 *(f"--set={setting}" for setting in settings)) as cluster:
+    with standard.start_cluster(f"--gateways={arguments.gateways}", f"--stores={arguments.stores}", "--sites=0",
+                                *(f"--set={setting}" for setting in settings)) as cluster:
         limit_gateway_caches(cluster, round(arguments.cache_ratio * arguments.size_mib / arguments.gateways))
         print(f"Cluster: {cluster.directory}", flush=True)
         samples, report = run_load(cluster, arguments)
@@ -223,7 +221,3 @@ def main() -> int:
             environment = {**os.environ, "ROWAN_CONFIG": str(cluster.config)}
             subprocess.run(arguments.after, shell=True, check=True, env=environment)
     return 1 if report["errors"] or report["wrong_answers"] else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times the commands for space, grants, delegation and restoring a node, on a local cluster."""
 
 import argparse
@@ -83,7 +82,3 @@ def main() -> None:
                         lambda: shutil.rmtree(cluster.get_node_directory("store-0")))
     finally:
         cluster.destroy()
-
-
-if __name__ == "__main__":
-    main()

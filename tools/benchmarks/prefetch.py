@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures the bytes that a release mount fetches per distinct byte read, with textures of ten times its cache.
 
 Tiles are drawn as in the render wave. The reader drops the kernel's pages, so the disk cache is the host's cache.
@@ -10,7 +9,7 @@ import random
 from collections import defaultdict
 from pathlib import Path
 
-from benchmark import start_cluster
+from benchmarks.standard import start_cluster
 from harness import Cluster
 from harness.network import count_tcp_bytes
 
@@ -81,7 +80,3 @@ def main() -> None:
         print("| Texture size | Fetched per distinct byte | With `--no-prefetch` |\n|---|---|---|")
         for texture_mib in (2, 64):
             measure_texture_size(cluster, texture_mib, arguments)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures what a shard's compaction gains and costs on a local cluster.
 
 `stream` compares cold sequential reads of a new file with those of an overwritten file that a snapshot shares, before
@@ -14,9 +13,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark import print_row, start_cluster
+from benchmarks.idle import read_cpu_seconds
+from benchmarks.standard import print_row, start_cluster
 from harness import Cluster
-from measure_idle import read_cpu_seconds
 
 MIB = 2**20
 GIB = 2**30
@@ -116,7 +115,3 @@ def main() -> None:
             measure_streams(cluster, arguments.size_mib * MIB, arguments.compaction_seconds)
         else:
             measure_maps(cluster, sorted(arguments.sizes_gib))
-
-
-if __name__ == "__main__":
-    main()

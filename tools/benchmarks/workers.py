@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures cached reads from one gateway and from one site with different numbers of workers, and prints a table.
 
 It needs `ninja -C build/release read_benchmark`. Every byte is checked. The cluster is below $TMPDIR.
@@ -10,7 +9,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from benchmark import print_row, start_cluster
+from benchmarks.standard import print_row, start_cluster
 from harness.processes import ROWAN_BINARY
 
 FILE_COUNT = 16
@@ -55,7 +54,3 @@ def main() -> None:
             rates = measure_read_rates(workers, arguments)
             first_rates = first_rates or rates
             print_row([workers, *(f"{rate:,} ({rate / first:.1f}x)" for rate, first in zip(rates, first_rates))])
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Compares mounts on a host whose cores are all busy, and prints a Markdown table with a column for each variant.
 
 The servers get one half of this machine's cores. The mounts, the programs and one busy loop per core get the other.
@@ -20,8 +19,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from benchmark import print_row, start_cluster
-from benchmark_programs import MIB, WORKLOADS, Programs, create_user_directory, run_command
+from benchmarks.programs import MIB, WORKLOADS, Programs, create_user_directory, run_command
+from benchmarks.standard import print_row, start_cluster
 from harness import ROWAN_BINARY, Cluster, run_rowan
 
 CALLER_PROGRAM = ROWAN_BINARY.parent / "tests/caller_benchmark"
@@ -141,7 +140,3 @@ def main() -> None:
     for name in arguments.only:
         print_row([f"{name}, {MEASUREMENTS[name][0]}",
                    *(", ".join(samples[name, variant]) for variant in arguments.variants)])
-
-
-if __name__ == "__main__":
-    main()

@@ -152,7 +152,3 @@ def main() -> None:
             measure(cluster, arguments)
         finally:
             cluster.destroy()
-
-
-if __name__ == "__main__":
-    main()

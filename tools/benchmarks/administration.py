@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times the administrative commands on a new local cluster for each size, and prints a table of seconds.
 
 A cluster of size N has N volumes in one release, each with a snapshot schedule, N grants, N rate limits, N user quotas,
@@ -13,9 +12,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from benchmark import print_row
-from benchmark_backup import time_command
-from benchmark_transfer import create_tree
+from benchmarks.backup import time_command
+from benchmarks.standard import print_row
+from benchmarks.transfer import create_tree
 from harness import Cluster, wait_until
 
 FILES_PER_VOLUME_COUNT = 100
@@ -88,7 +87,3 @@ def main() -> None:
     print("|---" * (1 + len(results)) + "|")
     for step in results[0]:
         print_row([step, *(f"{statistics.median(result[step]):.2f} ({max(result[step]):.2f})" for result in results)])
-
-
-if __name__ == "__main__":
-    main()
