@@ -16,17 +16,11 @@ check_format() {
     xargs -0 -P "$job_count" -n 16 clang-format-19 --dry-run --Werror
 }
 
-# Headers are checked through the files that include them.
-check_cpp() {
-  find src tests -name '*.cc' -print0 |
-    xargs -0 -P "$job_count" -n 1 clang-tidy-19 -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics
-}
-
 run_linter clang-format check_format
 run_linter journal-index tools/index_journal.py --check
 run_linter flake8 /usr/bin/python3 -m flake8 .
 run_linter mypy /usr/bin/python3 -m mypy
-run_linter clang-tidy check_cpp
+run_linter clang-tidy tools/run_clang_tidy.py "$build_directory" "$job_count"
 
 if ((${#failed_linters[@]} > 0)); then
   echo "Lint failed: ${failed_linters[*]}"
