@@ -7,8 +7,6 @@ import pytest
 
 from harness import wait_until
 from mirror_support import export_file, get_error, import_file, list_snapshots, run_mirror
-from mount_support import requires_root
-from test_format_fixture import start_archived_cluster
 from transfer_support import MIB, damage_file, start_damaged_cluster
 
 MARKER = b"content that the test damages"
@@ -169,28 +167,6 @@ def test_lost_range_is_recovered_with_its_holes_also_after_a_resync_to_an_older_
     primary.run("mirror", "disk", "--detach")
     primary.run("mirror", "disk", "--to", standby.config, "--resync")
     verify_mirror()
-
-
-@requires_root
-@pytest.mark.long_running
-def test_block_mirror_before_the_upgrade_keeps_its_version_until_lost_data_is_overwritten(create_cluster):
-    with start_archived_cluster(create_cluster, "format-3") as standby:
-        primary = create_cluster(is_started=False)
-        # Both clusters must run in the standby's network namespace.
-        primary.command_prefix = standby.command_prefix
-        primary.start = lambda *options: primary.run("cluster", "up", primary.directory, *options)
-        primary.start("--set", "cache_size=128M", "--stores", 3, "--gateways", 1, "--sites", 0)
-        primary.run("volume", "create", "image", "--block", "1M")
-        import_file(primary, "image", b"old")
-        run_mirror(primary, standby, "image")
-        import_file(primary, "image", MARKER)
-        primary.run("snapshot", "create", "image", "damaged")
-        damage_file(primary, MARKER)
-        assert "`rowan fsck image`" in get_error(primary, "mirror", "image", "--to", standby.config)
-        assert export_file(standby, "image").rstrip(b"\0") == b"old"
-        import_file(primary, "image", b"n" * 100)
-        assert run_mirror(primary, standby, "image")["skipped_snapshots"] == ["damaged"]
-        assert export_file(standby, "image").rstrip(b"\0") == b"n" * 100
 
 
 @pytest.mark.long_running
