@@ -73,13 +73,12 @@ Task<Result<PackedData>> WritePipeline::StoreData(const PeerIdentity& peer, Muta
 }
 
 Task<Result<PackedData>> WritePipeline::StoreUpload(const PeerIdentity& peer, ObjectRange range) {
-  const ErrorCode failure_code = peer.uses_wire_version_2 ? ErrorCode::kStaleEpoch : ErrorCode::kUploadMissing;
   PackedData packed{{range, range.length}, uploads_.ClaimObject(range.object, peer.name)};
   if (packed.reservation == nullptr || range.object.generation != attachment_.generation()) {
-    co_return MakeError(failure_code, "object {} is not reserved for {:?}", range.object, peer.name);
+    co_return MakeError(ErrorCode::kUploadMissing, "object {} is not reserved for {:?}", range.object, peer.name);
   }
   if (const Status status = co_await payload_.PutUploadedObject(range, peer.name); !status.ok()) {
-    co_return Status{failure_code, status.ToString()};
+    co_return Status{ErrorCode::kUploadMissing, status.ToString()};
   }
   co_return packed;
 }

@@ -9,13 +9,10 @@ namespace rowan {
 
 // Fails with kNotSupported if `command` uses a field, alternative or enumerator outside the layout of
 // `feature_version`, because a member of that release could not apply the entry.
-template <typename Layout2, typename Layout3, typename Command>
+template <typename Layout4, typename Command>
 Result<Buffer> EncodeLogEntry(const Command& command, FeatureVersion feature_version) {
-  if (feature_version < kFeatureVersion4 && !FitsLayout<Layout3>(command)) {
-    return CheckFeatureVersion(feature_version, kFeatureVersion4, "the request");
-  }
-  if (feature_version < kFeatureVersion3 && !FitsLayout<Layout2>(command)) {
-    return CheckFeatureVersion(feature_version, kFeatureVersion3, "the request");
+  if (feature_version < kFeatureVersion5 && !FitsLayout<Layout4>(command)) {
+    return CheckFeatureVersion(feature_version, kFeatureVersion5, "the request");
   }
   return EncodeToBuffer(command);
 }

@@ -24,7 +24,7 @@ struct ServerLoad {
   // How long requests currently wait. A server is told the wait for the sender's own resources (rpc/queue_meter.h), and
   // a host the wait for admission.
   uint16_t queueing_delay_ms;
-  // QueueMeter::GetUtilization. It is 0 for hosts, and for release 0.2, which reads both fields as one delay.
+  // QueueMeter::GetUtilization. It is 0 for hosts.
   uint16_t utilization_percent;
 };
 
@@ -34,7 +34,7 @@ struct FrameHeader {
   union {
     // Unless it is kOk, the body of a response is the error message, or with kNotLeader the leader's address.
     ErrorCode error = ErrorCode::kOk;
-    // From the client: its Runtime::GetLoadLevel. Release 0.2 sends 0 and ignores it.
+    // From the client: its Runtime::GetLoadLevel.
     uint8_t load_level;
   };
   uint16_t method_id = 0;

@@ -35,21 +35,19 @@ Buffer EncodeErrorBody(const Status& error) {
 
 PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
   PeerIdentity identity = negotiated.connection->peer();
-  identity.uses_wire_version_2 = negotiated.wire_version == 2;
-  identity.uses_wire_version_3 = negotiated.wire_version == 3;
+  identity.uses_wire_version_4 = negotiated.wire_version == 4;
   const auto& host_name = negotiated.hello.host_name;
   identity.host_name.assign(host_name.begin(), std::ranges::find(host_name, '\0'));
   return identity;
 }
 
 bool SupportsFeatureVersion(const PeerIdentity& peer, FeatureVersion version) {
-  if (!peer.RunsEarlierRelease()) return true;
-  return version <= (peer.uses_wire_version_2 ? kFeatureVersion2 : kFeatureVersion3);
+  return !peer.uses_wire_version_4 || version <= kFeatureVersion4;
 }
 
 void CountChannel(Metrics& metrics, const PeerIdentity& peer, int64_t change) {
   metrics.GetValue("rpc_server_connections") += change;
-  if (peer.RunsEarlierRelease()) metrics.GetValue("rpc_server_outdated_connections") += change;
+  if (peer.uses_wire_version_4) metrics.GetValue("rpc_server_outdated_connections") += change;
 }
 
 }  // namespace
@@ -395,7 +393,7 @@ FrameHeader ServerChannel::MakeHeader(FrameType type) const {
   const TimePoint now = context_.runtime.Now();
   Duration delay = context_.GetAdmissionWait(Lane::kShort);
   if (peer().role == Role::kServer) delay += context_.queue_meter.GetQueueingDelay(now) + link_->GetSendDelay(now);
-  const bool reads_utilization = peer().role == Role::kServer && !peer().uses_wire_version_2;
+  const bool reads_utilization = peer().role == Role::kServer;
   const ServerLoad load{static_cast<uint16_t>(std::min<int64_t>(delay / 1ms, UINT16_MAX)),
                         static_cast<uint16_t>(reads_utilization ? 100 * context_.queue_meter.GetUtilization(now) : 0)};
   return {.type = type, .time = ConvertToFrameTime(now), .server_load = load};

@@ -23,18 +23,16 @@ struct PeerIdentity {
   std::string name;
   Role role = Role::kClient;
   std::string certificate_serial;
-  // Set by the RpcServer for a caller of release 0.2, which knows no later alternative or enumerator.
-  bool uses_wire_version_2 = false;
+  bool unused_flag_1 = false;  // Keeps the position of the later fields in a RelayedRequest.
   // Set by the RpcServer to what a host claims. It is not verified, and is only for statistics.
   std::string host_name;
   static constexpr size_t kBaseFieldCount = 5;
-  // The same for release 0.3. A server of 0.3 that relays a call leaves it unset.
-  bool uses_wire_version_3 = false;
+  bool unused_flag_2 = false;
   // Set by the RpcServer for an administrator's request with a strict deadline: it was sent at most this long before
   // its handler started. No wall clock is involved.
   std::optional<Duration> max_request_age;
-
-  bool RunsEarlierRelease() const { return uses_wire_version_2 || uses_wire_version_3; }
+  // Set by the RpcServer for a caller of Rowan 0.4, which knows no later alternative or enumerator.
+  bool uses_wire_version_4 = false;
 };
 
 // The sending side of a connection, as its transport sees it.

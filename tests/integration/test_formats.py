@@ -77,6 +77,6 @@ def test_type_of_another_format_does_not_compile(call, refused_type):
 @pytest.mark.parametrize("version", formats.LAYOUT_VERSIONS)
 def test_released_layout_cannot_include_a_new_field(version):
     path = formats.LOG_ENTRY_TYPES["ShardCommand"]
-    header = (formats.REPOSITORY / path).read_text().replace("<ShardCommand, 3>", "<ShardCommand, 4>")
+    header = (formats.REPOSITORY / path).read_text().replace("<ShardCommand, 4>", "<ShardCommand, 5>")
     assert list(formats.find_layout_errors(version, "ShardCommand", header)) == [
-        f"{path}: add Released<ShardCommand, 3>", f"{path}: remove Released<ShardCommand, 4>"]
+        f"{path}: add Released<ShardCommand, 4>", f"{path}: remove Released<ShardCommand, 5>"]

@@ -11,23 +11,6 @@ constexpr Duration kEvaluationInterval = 250ms;
 
 }  // namespace
 
-// The leader may run release 0.2, which takes `uses_wire_version_2` for release 0.1 and refuses the call.
-PeerIdentity MakeRelayedIdentity(PeerIdentity caller, FeatureVersion feature_version) {
-  if (feature_version < kFeatureVersion3) {
-    caller.uses_wire_version_3 |= std::exchange(caller.uses_wire_version_2, false);
-  }
-  return caller;
-}
-
-// A relay cannot mark the callers of its own release as earlier ones.
-PeerIdentity ResolveRelayedIdentity(PeerIdentity caller, const PeerIdentity& relay) {
-  if (!caller.RunsEarlierRelease()) {
-    caller.uses_wire_version_2 = relay.uses_wire_version_2;
-    caller.uses_wire_version_3 = relay.uses_wire_version_3;
-  }
-  return caller;
-}
-
 CallRelay::CallRelay(NodeContext context, RaftHost& raft_host) : context_(context), raft_host_(raft_host) {
   context_.rpc_server.Register(this, &CallRelay::HandleRelay);
   context_.rpc_server.Register(this, &CallRelay::HandleRelayed);
@@ -48,8 +31,7 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
   }
   if (leader != request.leader) co_return MakeRedirectError(leader);
   ++context_.runtime.metrics().GetValue("meta_relayed_calls_total");
-  const RelayedRequest relayed{request.group, MakeRelayedIdentity(peer, context_.cluster.topology().feature_version),
-                               request.method_id, request.request.Flatten()};
+  const RelayedRequest relayed{request.group, peer, request.method_id, request.request.Flatten()};
   EncodedRequest encoded = context_.rpc_client.EncodeRequest(relayed);
   encoded.has_strict_deadline = request.has_strict_deadline;
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList response,
@@ -61,7 +43,9 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
 
 Task<Result<BufferList>> CallRelay::HandleRelayed(const PeerIdentity& peer, RelayedRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckIsCellMember(peer));
-  PeerIdentity caller = ResolveRelayedIdentity(std::move(request.caller), peer);
+  PeerIdentity caller = std::move(request.caller);
+  // A relay of Rowan 0.4 does not know the field.
+  caller.uses_wire_version_4 |= peer.uses_wire_version_4;
   if (caller.max_request_age) *caller.max_request_age += peer.max_request_age.value_or(Duration::zero());
   co_return co_await context_.rpc_server.DispatchAs(caller, request.method_id, std::move(request.request));
 }

@@ -11,11 +11,6 @@
 
 namespace rowan {
 
-// Returns `caller` as a RelayedRequest states it in a cluster of `feature_version`.
-PeerIdentity MakeRelayedIdentity(PeerIdentity caller, FeatureVersion feature_version);
-// Returns the caller of a RelayedRequest that came from `relay`.
-PeerIdentity ResolveRelayedIdentity(PeerIdentity caller, const PeerIdentity& relay);
-
 class CallRelay {
  public:
   CallRelay(NodeContext context, RaftHost& raft_host);

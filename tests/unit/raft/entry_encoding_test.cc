@@ -22,11 +22,10 @@ struct UnlistedCommand {
 
 using Command = std::variant<ExtendedCommand, UnlistedCommand, Empty>;
 using Layout = TypeList<Released<Command, 2>, Released<ExtendedCommand, 2>, Released<Priority, 2>>;
-using LaterLayout = TypeList<Released<Command, 3>, Released<ExtendedCommand, 2>, Released<Priority, 2>>;
 
 ErrorCode EncodeNested(const Command& command, FeatureVersion feature_version) {
   const std::map<uint32_t, std::vector<std::optional<Command>>> entry{{1, {std::nullopt, command}}};
-  return EncodeLogEntry<Layout, LaterLayout>(entry, feature_version).code();
+  return EncodeLogEntry<Layout>(entry, feature_version).code();
 }
 
 TEST(EntryEncodingTest, AcceptsTheReleasedLayoutBeforeTheUpgrade) {
@@ -41,11 +40,6 @@ TEST(EntryEncodingTest, RefusesANewFieldAlternativeOrEnumeratorUntilTheUpgrade) 
     EXPECT_EQ(EncodeNested(command, kMinFeatureVersion), ErrorCode::kNotSupported);
     EXPECT_EQ(EncodeNested(command, kLatestFeatureVersion), ErrorCode::kOk);
   }
-}
-
-TEST(EntryEncodingTest, EachFeatureVersionHasItsOwnLayout) {
-  EXPECT_EQ(EncodeNested(Empty(), kFeatureVersion3), ErrorCode::kOk);
-  EXPECT_EQ(EncodeNested(UnlistedCommand{7, true}, kFeatureVersion3), ErrorCode::kNotSupported);
 }
 
 }  // namespace
