@@ -1,16 +1,21 @@
 """Fixtures of the integration and fault tests. tools/harness has the operations on a cluster."""
 
+import itertools
 import os
 import signal
 import subprocess
 import sys
 
 import pytest
+from xdist.scheduler import LoadScheduling
 
 from harness import Cluster
 
 LOG_TAIL_LINE_COUNT = 25
 DEADLOCK_TIMEOUT_SECONDS = 300
+# Many clusters share the machine, so each must not size its caches for all of its memory.
+CACHE_OPTIONS = ("--set", "cache_size=128M")
+VOLUME_INDEXES = itertools.count()
 # Sleeps for argv[2] seconds, and then aborts the mounts below the directory argv[1].
 WATCHDOG_SCRIPT = """
 import subprocess, sys, time
@@ -38,8 +43,7 @@ def create_cluster(request):
         clusters.append(cluster)
         request.addfinalizer(lambda: destroy_cluster(cluster))
         if is_started:
-            # Many clusters share the machine, so each must not size its caches for all of its memory.
-            cluster.start("--set", "cache_size=128M", *options)
+            cluster.start(*CACHE_OPTIONS, *options)
         return cluster
 
     return create
@@ -66,10 +70,33 @@ def shots_cluster(create_cluster, fuse):
     return cluster
 
 
+@pytest.fixture(scope="session")
+def shared_cluster():
+    """As shots_cluster, but without a volume, and for all tests of this worker that cannot reach its nodes."""
+    cluster = Cluster()
+    try:
+        cluster.start(*CACHE_OPTIONS, "--sites", 0)
+        yield cluster
+    finally:
+        destroy_cluster(cluster)
+
+
+def uses_shared_cluster(item):
+    has_own_cluster = "create_cluster" in item.fixturenames or hasattr(item.module, "shots_cluster")
+    return "mounts" in item.fixturenames and not has_own_cluster
+
+
 @pytest.fixture
-def mounts(shots_cluster):
-    """The paths of two mounts of "shots", on gateway-0 and gateway-1."""
-    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}").path for index in range(2)]
+def mounts(request, fuse):
+    """The paths of two mounts of an empty volume, on gateway-0 and gateway-1. In shots_cluster, that is "shots"."""
+    if uses_shared_cluster(request.node):
+        cluster, volume = request.getfixturevalue("shared_cluster"), f"shots-{next(VOLUME_INDEXES)}"
+        request.node.clusters = [cluster]
+        request.addfinalizer(lambda: remove_clients(cluster))
+        cluster.run("volume", "create", volume)
+    else:
+        cluster, volume = request.getfixturevalue("shots_cluster"), "shots"
+    return [cluster.mount(volume, "--gateway", f"gateway-{index}").path for index in range(2)]
 
 
 @pytest.fixture
@@ -87,20 +114,46 @@ def destroy_cluster(cluster):
     assert not crashes, "\n".join(crashes)
 
 
+def remove_clients(cluster):
+    crashes = cluster.find_crashes()
+    cluster.remove_clients()
+    assert not crashes, "\n".join(crashes)
+
+
 @pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    """Leaves guest_only tests to the guest, and starts each long_running test first, on a different worker."""
+def pytest_collection_modifyitems(items):
+    """Leaves guest_only tests to the guest. The long tests run first, and the short ones of a shared cluster last."""
     if "ROWAN_IS_GUEST" not in os.environ:
         items[:] = [item for item in items if not item.get_closest_marker("guest_only")]
-    worker_count = getattr(config, "workerinput", {}).get("workercount")
-    if worker_count is None:
-        return
-    # pytest-xdist first sends each worker this many consecutive tests.
-    batch_size = max(len(items) // worker_count // 4, 2)
-    long_items = [item for item in items if item.get_closest_marker("long_running")]
-    items[:] = [item for item in items if item not in long_items]
-    for index, item in enumerate(long_items):
-        items.insert(index * batch_size, item)
+    items.sort(key=lambda item: 0 if item.get_closest_marker("long_running") else 1 + uses_shared_cluster(item))
+
+
+class SingleTestScheduling(LoadScheduling):
+    """Gives a worker only its current and its next test, so that none has a queue while the others are idle."""
+
+    def schedule(self):
+        if self.collection is None and self._check_nodes_have_same_collection():
+            self.collection = next(iter(self.node2collection.values()))
+            self.pending[:] = range(len(self.collection))
+            # The first tests are the long ones. Each goes to a different worker, followed by one from the middle.
+            for node in self.nodes:
+                self._send_tests(node, 1)
+            middle = slice(len(self.pending) // 2, len(self.pending) // 2 + len(self.nodes))
+            next_indexes, self.pending[middle] = self.pending[middle], []
+            self.pending[:0] = next_indexes
+        for node in self.nodes:
+            self.check_schedule(node)
+
+    def check_schedule(self, node, duration=0):
+        if node.shutting_down:
+            return
+        self._send_tests(node, 2 - len(self.node2pending[node]))
+        if not self.pending:
+            node.shutdown()
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return SingleTestScheduling(config, log)
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -96,6 +96,7 @@ class Cluster:
         # Starts administrative commands and new clients, for example in a network namespace.
         self.command_prefix: Sequence[str] = ()
         self.node_command_prefixes: dict[str, Sequence[str]] = {}
+        self._client_indexes = itertools.count()
         self._children: list[subprocess.Popen[bytes]] = []
         self._port_reservations: dict[str, socket.socket] = {}
 
@@ -231,7 +232,7 @@ class Cluster:
         return self._start_client(["nbd", *options, volume, "--socket"], config, is_mount=False)
 
     def _start_client(self, arguments: list[object], config: Path | None, is_mount: bool) -> Client:
-        name = f"client-{len(self.clients)}"
+        name = f"client-{next(self._client_indexes)}"
         path = self.root / (f"{name}.mount" if is_mount else f"{name}.socket")
         if is_mount:
             path.mkdir()
@@ -254,16 +255,27 @@ class Cluster:
                 reports.append(f"{name}: " + "\n".join(report_lines[:CRASH_REPORT_LINE_COUNT]))
         return reports
 
-    def destroy(self) -> None:
-        """Kills every process, detaches every mount and deletes all files."""
+    def _kill_processes(self, *directories: Path) -> None:
         # Pid files would miss a process that an interrupted command has only just started.
-        while pids := find_rowan_processes(self.root):
+        while pids := [pid for directory in directories for pid in find_rowan_processes(directory)]:
             # A process that is blocked in a mount exits only after the mount's process.
             for pid in pids:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
             for pid in pids:
                 stop_process(pid)
+
+    def remove_clients(self) -> None:
+        """Kills the clients, and deletes their state. The nodes keep running."""
+        self._kill_processes(*(client.state_directory for client in self.clients))
+        for client in self.clients:
+            client.stop()
+            shutil.rmtree(client.state_directory, ignore_errors=True)
+        self.clients.clear()
+
+    def destroy(self) -> None:
+        """Kills every process, detaches every mount and deletes all files."""
+        self._kill_processes(self.root)
         for client in self.clients:
             client.stop()
         for child in self._children:
