@@ -16,12 +16,11 @@ std::string CacheEntry::EncodeStamped() const {
 }
 
 std::vector<const CacheEntry*> RecordCache::Prefetch(std::span<const Key> keys) const {
-  for (const Key& key : keys) index_.prefetch(key.view());
+  for (const Key& key : keys) index_.GetPartition(key.view()).prefetch(key.view());
   std::vector<const CacheEntry*> entries;
   entries.reserve(keys.size());
   for (const Key& key : keys) {
-    const auto found = index_.find(KeyProbe{key.view()});
-    const CacheEntry* entry = entries.emplace_back(found != index_.end() ? *found : nullptr);
+    const CacheEntry* entry = entries.emplace_back(FindInIndex(KeyProbe{key.view()}));
     if (entry == nullptr) continue;
     __builtin_prefetch(entry);
     __builtin_prefetch(entry + 1);  // The value.
@@ -54,7 +53,7 @@ bool RecordCache::Flush(size_t max_count) {
 
 CacheEntry& RecordCache::Insert(std::unique_ptr<CacheEntry> entry) {
   UpdateCharge(*entry);
-  index_.insert(entry.get());
+  index_.GetPartition(entry.get()).insert(entry.get());
   return *clock_.emplace_back(std::move(entry));
 }
 
@@ -66,7 +65,7 @@ void RecordCache::UpdateCharge(CacheEntry& entry) {
 
 void RecordCache::Invalidate(const Key& key) {
   // The entry stays in `clock_`. Without its key, its eviction does not remove a successor from `index_`.
-  if (auto node = index_.extract(key.view())) node.value()->key = Key();
+  if (auto node = index_.GetPartition(key.view()).extract(key.view())) node.value()->key = Key();
 }
 
 void RecordCache::AdvanceClock() {
@@ -75,7 +74,7 @@ void RecordCache::AdvanceClock() {
   if (std::exchange(entry->was_used_, false)) return clock_.push_back(std::move(entry));
   if (entry->dirty_index_ != CacheEntry::kClean) Write(*entry);
   total_bytes_ -= entry->charged_bytes_;
-  index_.erase(entry.get());
+  index_.GetPartition(entry.get()).erase(entry.get());
 }
 
 }  // namespace rowan::volume

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "base/partitioned_hash_table.h"
 #include "volume/map/stored_value.h"
 
 namespace rowan::volume {
@@ -89,8 +90,8 @@ class RecordCache {
   // Null on a miss. For scans, which must not displace other entries.
   template <typename T>
   const T* Peek(const Key& key) const {
-    const auto found = index_.find(key.view());
-    return found != index_.end() ? &static_cast<const Cached<T>&>(**found).value : nullptr;
+    const CacheEntry* entry = FindInIndex(key.view());
+    return entry != nullptr ? &static_cast<const Cached<T>*>(entry)->value : nullptr;
   }
 
   // Starts to move the entries of `keys` into the CPU's cache. Returns for each null or an entry that probably has it.
@@ -141,11 +142,15 @@ class RecordCache {
     bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
   };
 
+  CacheEntry* FindInIndex(const auto& key) const {
+    const auto& partition = index_.GetPartition(key);
+    const auto found = partition.find(key);
+    return found != partition.end() ? *found : nullptr;
+  }
   CacheEntry* Find(const Key& key) {
-    const auto found = index_.find(key.view());
-    if (found == index_.end()) return nullptr;
-    (*found)->was_used_ = true;
-    return *found;
+    CacheEntry* entry = FindInIndex(key.view());
+    if (entry != nullptr) entry->was_used_ = true;
+    return entry;
   }
   CacheEntry& Insert(std::unique_ptr<CacheEntry> entry);
   void AdvanceClock();
@@ -154,7 +159,7 @@ class RecordCache {
   size_t capacity_bytes_;
   size_t total_bytes_ = 0;
   std::deque<std::unique_ptr<CacheEntry>> clock_;
-  absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual> index_;
+  PartitionedHashTable<absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual>> index_;
   std::vector<CacheEntry*> dirty_entries_;
   // Loaded after a miss of WriteBehindStore::RunWithoutDisk, and so never found again.
   std::vector<std::unique_ptr<CacheEntry>> void_entries_;
