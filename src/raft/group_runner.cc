@@ -8,6 +8,7 @@ namespace {
 // Entries applied before other events get a turn.
 constexpr size_t kMaxEntriesPerStep = 256;
 constexpr Duration kPollInterval = 1ms;
+constexpr Duration kMaxCheckpointDelay = 30s;
 
 }  // namespace
 
@@ -54,9 +55,13 @@ void GroupRunner::Tick() {
   }
   core_->Tick(host_.condition);
   RunStep();
-  if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
+  const bool is_checkpoint_due = IsCheckpointDue();
+  checkpoint_delay_ = is_checkpoint_due ? checkpoint_delay_ + GetTickInterval(host_.options) : Duration::zero();
+  if (is_checkpoint_due) checkpoint_needed_.NotifyAll();
   if (IsLogTrimDue()) write_needed_.NotifyAll();
 }
+
+bool GroupRunner::AreCheckpointsStalled() const { return checkpoint_delay_ >= kMaxCheckpointDelay; }
 
 void GroupRunner::Receive(RaftMessage message) {
   if (!is_running()) return;

@@ -42,6 +42,8 @@ class GroupRunner : public RaftGroup {
   void AnticipateTransfer();
   void Receive(RaftMessage message);
   Result<TermReport> GetTermReport() const;
+  // The log then grows to its limit, at which this member accepts no entries.
+  bool AreCheckpointsStalled() const;
   Task<Status> ReceiveSnapshotChunk(SnapshotChunkRequest chunk);
 
   GroupId id() const override { return config_.id; }
@@ -141,6 +143,7 @@ class GroupRunner : public RaftGroup {
   TimePoint snapshot_chunk_time_;
   uint64_t sent_snapshot_count_ = 0;
   TimePoint checkpoint_time_;
+  Duration checkpoint_delay_{};  // For how long the next one has been due, counted in ticks.
   // A snapshot waits for a checkpoint at this index.
   LogIndex required_checkpoint_index_;
   // Of the last checkpoint. If space is low its log segments are removed at once, because an idle log would keep them.

@@ -89,6 +89,8 @@ void RaftHost::SetLacksRecords(bool lacks_records) { state_->context.condition.l
 
 bool RaftHost::IsSpaceLow() const { return state_->context.condition.is_space_low; }
 
+bool RaftHost::AreCheckpointsStalled() const { return state_->group && state_->group->AreCheckpointsStalled(); }
+
 Task<Result<RaftGroup*>> RaftHost::OpenGroup(GroupConfig config) {
   ROWAN_CHECK(state_->group == nullptr);
   auto group = std::make_unique<GroupRunner>(state_->context, std::move(config));

@@ -54,6 +54,7 @@ class RaftHost {
   void SetLacksRecords(bool lacks_records);
   // What the member tells its leader about its own disk.
   bool IsSpaceLow() const;
+  bool AreCheckpointsStalled() const;
 
  private:
   struct State;

@@ -182,6 +182,7 @@ Task<Status> GroupRunner::WriteCheckpoint() {
   log_trim_index_ = checkpoint.position.index;
   state_->store.checkpoint = std::move(checkpoint);
   checkpoint_time_ = host_.runtime.Now();
+  checkpoint_delay_ = {};
   checkpoint_completed_.NotifyAll();
   CountEvent("raft_checkpoints_total");
 

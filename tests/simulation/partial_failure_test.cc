@@ -89,6 +89,16 @@ TEST_F(PartialFailureTest, AnySingleFullOrStalledDiskCausesNoErrorAndNoLongStall
   }
 }
 
+TEST_F(PartialFailureTest, StatusNamesAMetaServerWhoseCheckpointsAreStalled) {
+  StartFarm();
+  GetHost(leader_).SetDiskStalled(true);
+  ExpectService(8s);
+  cluster_->RunFor(40s);
+  EXPECT_THAT(Run(cluster_->CheckHealth()).message, testing::HasSubstr(leader_ + ": its checkpoints of group"));
+  GetHost(leader_).SetDiskStalled(false);
+  EXPECT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+}
+
 TEST_F(PartialFailureTest, UnreachableLeaderHandsOverAndReturnsOnlyWhenReachable) {
   StartFarm();
   cluster_->SetLinkCut(leader_, "gateway-0", true);

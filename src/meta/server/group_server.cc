@@ -55,6 +55,12 @@ Task<Status> GroupServer::Open(GroupConfig config) {
 Task<Result<NodeReport>> GroupServer::CreateReport(bool is_check) {
   if (is_check && auditor_) co_await auditor_->Refresh();
   NodeReport report{.groups = {group_->GetStatus()}, .is_disk_unwritable = raft_host_.IsSpaceLow()};
+  if (raft_host_.AreCheckpointsStalled()) {
+    report.AddProblem(Severity::kDegraded,
+                      fmt::format("its checkpoints of group {} are stalled, and it accepts no changes once its log is "
+                                  "full; check its disk and its log file",
+                                  group_->id()));
+  }
   if (shard_service_) {
     report.fenced_nodes = shard_service_->ListFencedNodes();
     auditor_->FillReport(report);

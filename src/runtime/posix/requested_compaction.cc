@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <mutex>
+#include <thread>
 #include <utility>
 
 #include "base/units.h"
@@ -17,6 +19,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Clock::duration kRequestLifetime = 2s;
+constexpr Clock::duration kRequestPollInterval = 100ms;
 constexpr Clock::duration kMinPause = 3s;
 // A failing compaction fills the disk, which delays the owner's log.
 constexpr int kFailurePauseFactor = 3;
@@ -41,6 +44,7 @@ struct RequestedCompaction::SharedState {
   }
   void SetCompactionsBlocked(bool is_blocked) const { LimitCompactionInput(is_blocked ? 0 : kUnlimitedBytes); }
 
+  std::mutex block_mutex;  // Orders the listener's check of IsRequested and its block before the unblocking.
   std::weak_ptr<rocksdb::SstFileManager> file_manager;
   std::atomic<Clock::time_point> request_time = Clock::time_point::min();
   std::atomic<bool> is_running = false;
@@ -76,6 +80,7 @@ class CompactionErrorListener final : public rocksdb::EventListener {
 
   // Such a compaction has changed nothing. An error in the manifest has another reason.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    const std::lock_guard lock(state_->block_mutex);
     if (reason != rocksdb::BackgroundErrorReason::kCompaction || !error->IsNoSpace() || !state_->IsRequested()) return;
     *error = rocksdb::Status::OK();
     if (!state_->is_running) state_->SetCompactionsBlocked(true);
@@ -132,7 +137,9 @@ rocksdb::ColumnFamilyMetaData ListTables(rocksdb::DB& database) {
 }  // namespace
 
 RequestedCompaction::RequestedCompaction(EventLoop& loop, const std::string& directory, rocksdb::Options& options)
-    : state_(std::make_shared<SharedState>()), worker_(loop, "rocksdb-compact", 1) {
+    : state_(std::make_shared<SharedState>()),
+      worker_(loop, "rocksdb-compact", 1),
+      unblocker_(loop, "rocksdb-unblock", 1) {
   std::error_code error;  // The capacity is then the largest integer.
   const uint64_t disk_bytes = std::filesystem::space(directory, error).capacity;
   options.max_compaction_bytes =
@@ -148,11 +155,18 @@ RequestedCompaction::RequestedCompaction(EventLoop& loop, const std::string& dir
 
 void RequestedCompaction::RecordWrite(bool has_deletions) {
   if (has_deletions) state_->is_needed = state_->has_deletions_since_rewrite = true;
-  if (!state_->IsRequested()) state_->SetCompactionsBlocked(false);
+}
+
+void RequestedCompaction::UnblockAfterLastRequest() {
+  is_unblocker_queued_ = false;
+  while (!is_cancelled_ && state_->IsRequested()) std::this_thread::sleep_for(kRequestPollInterval);
+  const std::lock_guard lock(state_->block_mutex);
+  state_->SetCompactionsBlocked(false);
 }
 
 rocksdb::Status RequestedCompaction::Request(rocksdb::DB& database) {
   state_->request_time = Clock::now();
+  if (!is_unblocker_queued_.exchange(true)) unblocker_.Submit([this] { UnblockAfterLastRequest(); });
   if (state_->is_running) return {};
   if (!result_.ok()) return std::exchange(result_, {});
   if (Clock::now() < next_start_time_ || !state_->is_needed.exchange(false)) return {};

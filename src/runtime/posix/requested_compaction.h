@@ -3,7 +3,8 @@
 // input, although the output may be empty. In version 7.8, that error can also stop all writes.
 //
 // So while requests arrive, RocksDB sees unlimited free space, and ENOSPC in a compaction only blocks the automatic
-// ones until the next requested one. That one first rewrites single tables, which needs the least room.
+// ones until the next requested one. That one first rewrites single tables, which needs the least room. The block ends
+// with the requests, on a thread of its own: it can stall the writes, and the loop stops before a store is closed.
 #pragma once
 
 #include <rocksdb/db.h>
@@ -35,6 +36,7 @@ class RequestedCompaction {
   rocksdb::Status Request(rocksdb::DB& database);
 
  private:
+  void UnblockAfterLastRequest();
   void RunCompaction(rocksdb::DB& database);
   void RewriteTables(rocksdb::DB& database);
   void MergeNewestTables(rocksdb::DB& database);
@@ -47,6 +49,8 @@ class RequestedCompaction {
   bool has_failed_ = false;
   std::chrono::steady_clock::time_point next_start_time_;
   WorkerPool worker_;
+  std::atomic<bool> is_unblocker_queued_ = false;
+  WorkerPool unblocker_;
 };
 
 }  // namespace rowan

@@ -191,15 +191,44 @@ TEST_F(RocksDbStoreTest, SyncedWritesAreInTheFilesOfAnOpenStore) {
   EXPECT_EQ(*(*OpenStore("crash-image"))->Get("key"), "value");
 }
 
-TEST_F(RocksDbStoreTest, SyncIsDurableAfterRecoveryFromAFullDisk) {
-  const std::string mount_point = GetPath("mount");
-  std::filesystem::create_directory(mount_point);
-  if (mount("tmpfs", mount_point.c_str(), "tmpfs", 0, "size=32m") != 0) GTEST_SKIP() << "mounting tmpfs requires root";
-  // Detached at once, so that the mount ends with this process.
-  const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY));
-  ASSERT_EQ(umount2(mount_point.c_str(), MNT_DETACH), 0);
-  std::filesystem::create_symlink(fmt::format("/proc/self/fd/{}", root.get()), GetPath("small"));
+// With a tmpfs of 32 MiB at "small".
+class SmallDiskTest : public RocksDbStoreTest {
+ protected:
+  void SetUp() override {
+    const std::string mount_point = GetPath("mount");
+    std::filesystem::create_directory(mount_point);
+    if (mount("tmpfs", mount_point.c_str(), "tmpfs", 0, "size=32m") != 0) {
+      GTEST_SKIP() << "mounting tmpfs requires root";
+    }
+    // Detached at once, so that the mount ends with this process.
+    root_ = FileDescriptor(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY));
+    ASSERT_EQ(umount2(mount_point.c_str(), MNT_DETACH), 0);
+    std::filesystem::create_symlink(fmt::format("/proc/self/fd/{}", root_.get()), GetPath("small"));
+  }
 
+  FileDescriptor root_;
+};
+
+TEST_F(SmallDiskTest, WritesContinueWhenRequestsEndAfterAFailedCompaction) {
+  const auto store = *OpenStore("small/store");
+  for (const uint64_t seed : {1, 2}) {
+    ASSERT_EQ(RunTask(store->Write({{"a", GenerateBytes(4 * kMiB, seed)}, {"z", "1"}})), Status());
+    ASSERT_EQ(RunTask(store->Sync()), Status());
+  }
+  const auto filler = *RunTask(disk().OpenFile("small/filler", Disk::OpenMode::kCreateIfMissing));
+  const uint64_t filler_bytes = std::filesystem::space(GetPath("small")).available - kMiB;
+  ASSERT_EQ(RunTask(filler->Write(0, Buffer::AllocateZeroed(filler_bytes), Durability::kSynced)), Status());
+  while (store->RequestCompaction().code != ErrorCode::kNoSpace) RunTask(runtime_->Sleep(10ms));
+  ASSERT_EQ(RunTask(filler->Truncate(0)), Status());
+
+  // RocksDB stops writes at 44 tables in level 0.
+  for (int table_index = 0; table_index < 60; ++table_index) {
+    ASSERT_EQ(RunTask(RunWithTimeout(*runtime_, 60s, store->Write({{"key", std::to_string(table_index)}}))), Status());
+    ASSERT_EQ(RunTask(RunWithTimeout(*runtime_, 60s, store->Sync())), Status());
+  }
+}
+
+TEST_F(SmallDiskTest, SyncIsDurableAfterRecoveryFromAFullDisk) {
   const auto store = *OpenStore("small/store");
   const auto filler = *RunTask(disk().OpenFile("small/filler", Disk::OpenMode::kCreateIfMissing));
   ASSERT_EQ(RunTask(filler->Write(0, Buffer::AllocateZeroed(32 * kMiB), Durability::kSynced)).code,
