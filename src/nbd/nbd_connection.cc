@@ -34,8 +34,12 @@ NbdConnection::NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDe
       client_(client),
       activity_(activity),
       stream_(runtime, std::move(socket)),
-      memory_(kMaxConnectionBytes) {
-  activity_.connections.push_back(this);
+      memory_(kMaxConnectionBytes) {}
+
+NbdConnection::~NbdConnection() {
+  tasks_.Cancel();
+  std::erase(activity_.connections, this);
+  if (std::erase(activity_.closed_connections, this) > 0) activity_.connection_ended.NotifyAll();
 }
 
 Task<Status> NbdConnection::Serve(Export served) {
@@ -45,6 +49,7 @@ Task<Status> NbdConnection::Serve(Export served) {
   ROWAN_CO_RETURN_IF_ERROR(co_await RunWithTimeout(runtime_, kNegotiationTimeout, Negotiate(negotiation)));
   if (negotiation.state() == Negotiation::State::kAborted) co_return Status{};
   settings_ = negotiation.settings();
+  activity_.connections.push_back(this);
   ROWAN_CO_RETURN_IF_ERROR(co_await ReceiveRequests());
   co_await tasks_.Join();
   co_return Status{};
@@ -83,14 +88,17 @@ Task<Status> NbdConnection::ReceiveRequests() {
     RequestResources resources{.token = activity_.request_token};
     resources.memory = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
     ROWAN_CO_ASSIGN_OR_RETURN(Buffer payload, co_await stream_.ReadBuffer(payload_size));
-    if (is_abandoned_) co_return MakeError(ErrorCode::kUnavailable, "the client has hung up with requests in flight");
     // A request that was already buffered at the previous check was sent before any later hangup.
-    if (stream_.TakeReceiveFlag()) AbandonClosedConnections();
+    if (stream_.TakeReceiveFlag()) FindClosedConnections();
+    if (is_closed_ && (request.command == Command::kRead || request.command == Command::kBlockStatus)) continue;
+    while (!activity_.closed_connections.empty() && activity_.closed_connections.front() != this) {
+      co_await activity_.connection_ended.Wait();
+    }
     tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(resources)));
   }
 }
 
-void NbdConnection::AbandonClosedConnections() {
+void NbdConnection::FindClosedConnections() {
   const std::vector<NbdConnection*>& connections = activity_.connections;
   if (connections.size() < 2) return;
   std::vector<pollfd> sockets;
@@ -99,11 +107,9 @@ void NbdConnection::AbandonClosedConnections() {
   while (poll(sockets.data(), sockets.size(), 0) < 0 && errno == EINTR) {
   }
   for (size_t index = 0; index < connections.size(); ++index) {
-    if ((sockets[index].revents & POLLHUP) == 0 || connections[index] == this) continue;
-    NbdConnection& closed = *connections[index];
-    closed.is_abandoned_ = true;
-    closed.tasks_.Cancel();
-    closed.reply_resources_.clear();
+    if ((sockets[index].revents & POLLHUP) != 0 && !std::exchange(connections[index]->is_closed_, true)) {
+      activity_.closed_connections.push_back(connections[index]);
+    }
   }
 }
 
@@ -192,7 +198,7 @@ Task<Status> NbdConnection::PunchHole(ByteRange range) {
 }
 
 void NbdConnection::QueueReply(const BufferList& reply, RequestResources resources) {
-  if (is_abandoned_) return;
+  if (is_closed_) return;
   replies_.Append(reply);
   reply_resources_.push_back(std::move(resources));
   if (!std::exchange(is_sending_, true)) tasks_.Spawn(SendReplies());

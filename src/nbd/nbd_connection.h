@@ -2,8 +2,11 @@
 //
 // A request holds its share of the connection's memory from before its payload is read until its reply has been sent,
 // so a client that sends too fast or does not read is slowed down. Destroying the connection abandons its mutations,
-// which then cannot apply after a later one (I4). A client may hang up while its connection reads nothing, so each
-// connection checks the others before it starts a request.
+// which then cannot apply after a later one (I4).
+//
+// A client may hang up with requests in its socket. They must be handled if NBD_CMD_DISC follows them, and must not
+// overwrite what another client writes after the hangup. So no request starts until the connections that were closed
+// before it have ended.
 #pragma once
 
 #include "client/volume_client.h"
@@ -21,7 +24,9 @@ struct ServerActivity {
   static constexpr int kMinBusyRequestCount = 32;
 
   SendThreads send_threads;
-  std::vector<NbdConnection*> connections;
+  std::vector<NbdConnection*> connections;         // Those past their negotiation, oldest first.
+  std::vector<NbdConnection*> closed_connections;  // By their clients, in the order in which that was noticed.
+  WaitQueue connection_ended;
   // While this is set, new requests fail with NBD_ESHUTDOWN.
   bool is_stopping = false;
   // Counts the requests in progress: each holds a copy until its reply has been sent.
@@ -38,7 +43,7 @@ class NbdConnection {
  public:
   NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket, ServerActivity& activity);
   NbdConnection(const NbdConnection&) = delete;
-  ~NbdConnection() { std::erase(activity_.connections, this); }
+  ~NbdConnection();
 
   // Completes when the connection must be closed. `served.size` is read from the volume.
   Task<Status> Serve(Export served);
@@ -52,8 +57,7 @@ class NbdConnection {
 
   Task<Status> Negotiate(Negotiation& negotiation);
   Task<Status> ReceiveRequests();
-  // Abandons the requests, started or not, of the other connections whose clients have hung up.
-  void AbandonClosedConnections();
+  void FindClosedConnections();
   Task<> HandleRequest(Request request, Buffer payload, RequestResources resources);
   Task<Result<BufferList>> ExecuteRequest(const Request& request, Buffer payload);
   Task<Result<BufferList>> Read(ByteRange range);
@@ -74,7 +78,7 @@ class NbdConnection {
   BufferList replies_;
   std::vector<RequestResources> reply_resources_;
   bool is_sending_ = false;
-  bool is_abandoned_ = false;
+  bool is_closed_ = false;
   TaskGroup tasks_;
 };
 

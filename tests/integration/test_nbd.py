@@ -179,6 +179,24 @@ def test_sigterm_answers_the_requests_in_flight_and_refuses_later_ones(cluster):
         assert struct.unpack(">IIQ", connection.recv(16, socket.MSG_WAITALL))[1:] == (0, 99)
 
 
+def test_writes_before_a_disconnect_request_are_applied_beside_another_client(cluster):
+    server = cluster.serve_nbd("disk", "--gateway", "gateway-0", "--no-failover")
+    write, disconnect, write_count = 1, 2, 8
+    reader = nbd.NBD()
+    reader.connect_uri(server.uri)
+    with connect_without_extensions(server) as connection:
+        cluster.pause_node("gateway-0")
+        for offset in range(write_count):
+            connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, write, offset, offset, 1) + b"x")
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, disconnect, 0, 0, 0))
+    cookie = reader.aio_pread(nbd.Buffer(1), MIB)
+    time.sleep(0.2)  # The server receives the read while the writes are in progress.
+    cluster.resume_node("gateway-0")
+    while not reader.aio_command_completed(cookie):
+        reader.poll(-1)
+    assert reader.pread(write_count, 0) == b"x" * write_count
+
+
 def test_snapshot_export_is_frozen_and_read_only(cluster, servers):
     run_qemu_io(servers[0], "write -P 1 0 4k")
     cluster.run("snapshot", "create", "disk", "monday")
