@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "rpc/schema/session_limits.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -14,8 +15,6 @@ namespace {
 constexpr uint64_t kMinCacheBytes = 16 * kMiB;
 constexpr uint32_t kMaxGatewayRequestCount = 65'536;
 constexpr uint32_t kMaxWorkerCount = 64;
-// Clients renew their sessions about every 5 s.
-constexpr Duration kMinSessionTimeout = 10s;
 // The rest is for buffers in flight, clients, and the kernel's page cache, on which the stores rely.
 constexpr uint64_t kMemoryToCacheRatio = 3;
 // Far below the 100 ms after which a silent server is pinged.

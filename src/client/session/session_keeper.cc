@@ -3,14 +3,18 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "client/read/lease_expiry.h"
 #include "client/state/fallback_directory.h"
 #include "rpc/schema/granted_volumes.h"
+#include "rpc/schema/session_limits.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kResolutionRetryDelay = 50ms;
+constexpr Duration kRenewalRetryInterval = 500ms;
 constexpr Duration kCloseTimeout = 3s;
+constexpr Duration kMaxGrantDelay = kMinSessionTimeout / 2;
 constexpr size_t kMaxConcurrentReclaimCount = 64;
 // For the floors that no answer waits for.
 constexpr Duration kMinFloorSaveInterval = 1s;
@@ -229,13 +233,33 @@ Task<Result<MutationResult>> SessionKeeper::Commit(Operation operation, BufferLi
     }
     mutation_started_.NotifyAll();
     const std::shared_ptr<Session> session = session_;
-    Result<MutationResult> result = co_await session->Mutate(operation, data, options);
-    if (const auto* set = std::get_if<SetLock>(&operation); set && result.ok()) {
-      RecordLocks(set->inode, session->id(), result->held_lock_type != LockType::kUnlocked);
-    }
+    const auto* set = std::get_if<SetLock>(&operation);
+    Result<MutationResult> result =
+        co_await (set != nullptr ? CommitLock(*session, *set, options) : session->Mutate(operation, data, options));
     if (result.code() != ErrorCode::kSessionExpired) co_return result;
     ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceSession(session->id()));
   }
+}
+
+// A session lasts for its timeout from the arrival of a mutation, but the reply may be delayed for longer, by a paused
+// gateway or host. So a late grant counts only after a mutation of the same session has been answered in time.
+Task<Result<MutationResult>> SessionKeeper::CommitLock(Session& session, SetLock operation, MutationOptions options) {
+  LeaseExpiry expiry = LeaseExpiry::ReadClocks(pool_).Extend(kMaxGrantDelay);
+  ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await session.Mutate(operation, {}, std::move(options)));
+  const Duration timeout = pool_.options().io_timeout;
+  const TimePoint deadline = pool_.runtime().GetDeadline(timeout == Duration::zero() ? Duration::max() : timeout);
+  Status status;
+  while (status.ok() && operation.lock.type != LockType::kUnlocked && expiry.HasPassed(pool_, kMaxGrantDelay)) {
+    expiry = LeaseExpiry::ReadClocks(pool_).Extend(kMaxGrantDelay);
+    status = pool_.runtime().Now() < deadline ? (co_await session.Mutate(NoOperation{})).status()
+                                              : MakeError(ErrorCode::kUnavailable, "every reply is late");
+  }
+  if (status.code == ErrorCode::kSessionExpired) co_return status;
+  if (!status.ok()) {
+    co_return MakeError(ErrorCode::kOutcomeUnknown, "cannot confirm the lock on inode {}: {}", operation.inode, status);
+  }
+  RecordLocks(operation.inode, session.id(), result.held_lock_type != LockType::kUnlocked);
+  co_return result;
 }
 
 void SessionKeeper::RecordLocks(InodeId inode, SessionId session, bool has_locks) {
@@ -409,15 +433,17 @@ Task<> SessionKeeper::RunRenewals(bool is_resumed) {
   // Otherwise a series of short-lived processes would never renew. This report gives up no inode.
   if (is_resumed) std::ignore = co_await pool_.Call(RenewSessionRequest{{volume_.id, session(), Version()}});
   Version learned_version = reader_.floor();
-  while (true) {
+  for (bool is_retry = false;;) {
     // The interval also lets lookups that began before `learned_version` was learned reach the held list (I14).
-    co_await pool_.runtime().Sleep(options_.renewal_interval * 3 / 4 +
-                                   pool_.runtime().GetRandomDuration(options_.renewal_interval / 2));
+    const Duration interval =
+        is_retry ? std::min(kRenewalRetryInterval, options_.renewal_interval) : options_.renewal_interval;
+    co_await pool_.runtime().Sleep(interval * 3 / 4 + pool_.runtime().GetRandomDuration(interval / 2));
     RenewSessionRequest request{{volume_.id, session(), learned_version}};
     if (list_held_inodes_) request.report.held_inodes = list_held_inodes_();
     const SessionId session = request.report.session;
     const Result<Version> version = co_await pool_.Call(std::move(request));
     if (version.ok()) learned_version = *version;
+    is_retry = version.code() == ErrorCode::kUnavailable;
     RetainState();
     // Otherwise a failed change could apply long after its call, if this host neither reads nor writes.
     if (version.ok() && HasUnresolvedMutations()) {

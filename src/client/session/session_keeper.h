@@ -71,6 +71,7 @@ class SessionKeeper final : private ReadBarrier {
   Task<> LoadFloorCopies(bool has_saved_state);
   void CreateVolatileFloor();
   Task<> RunFloorSaver();
+  Task<Result<MutationResult>> CommitLock(Session& session, SetLock operation, MutationOptions options);
   std::vector<InodeId> ListLockedInodes() const;
   void AddExpiredSession(SessionId session);
   Task<Status> ReclaimLocks(Session& successor, SessionId expired_session);

@@ -45,8 +45,15 @@ Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
   return response;
 }
 
-void ExpiryMonitor::RecordActivity(VolumeId volume, SessionId session, PrincipalId principal) {
-  if (shard_.state().queries().HasSession(volume, session, principal)) sessions_[volume][session].silence = {};
+bool ExpiryMonitor::RecordActivity(VolumeId volume, SessionId session, PrincipalId principal) {
+  if (!shard_.state().queries().HasSession(volume, session, principal)) return true;
+  SessionState& state = sessions_[volume][session];
+  state.silence = {};
+  return !state.is_expiring;
+}
+
+void ExpiryMonitor::RecordMutations(std::span<const Mutation> mutations) {
+  for (const Mutation& mutation : mutations) RecordActivity(mutation.volume, mutation.session, mutation.principal);
 }
 
 FreeUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version current_version) {
@@ -132,7 +139,10 @@ Task<> ExpiryMonitor::ExpireVolumeSessions(VolumeId volume, Duration tick) {
   std::erase_if(sessions, [&](const auto& entry) { return !open_sessions.contains(entry.first); });
   ExpireSessions command{volume};
   for (const auto& [id, opened_version] : open_sessions) {
-    if ((sessions[id].silence += tick) > options_.session_timeout) command.sessions.push_back(id);
+    SessionState& session = sessions[id];
+    session.silence += tick;
+    session.is_expiring = session.silence > options_.session_timeout;
+    if (session.is_expiring) command.sessions.push_back(id);
   }
   if (command.sessions.empty() || !shard_.CheckStorage().ok()) co_return;
   LogInfo("volume {}: expiring {} silent sessions", volume, command.sessions.size());

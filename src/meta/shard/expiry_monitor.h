@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "meta/shard/shard.h"
@@ -17,8 +18,11 @@ class ExpiryMonitor {
 
   // kFenced if the request's generation is not current.
   Result<RenewResponse> Renew(RenewRequest request);
-  // Postpones the expiry of `session`, if it is open.
-  void RecordActivity(VolumeId volume, SessionId session, PrincipalId principal);
+  // Postpones the expiry of `session`, if it is open. Returns false if that expiry is already in the log: a later entry
+  // then finds the session ended, but a read may not.
+  bool RecordActivity(VolumeId volume, SessionId session, PrincipalId principal);
+  // A mutation may take a lock or rely on one, so its session must last for a whole timeout from now.
+  void RecordMutations(std::span<const Mutation> mutations);
   // What every open session of `volume` has stopped using.
   FreeUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
   Task<Status> PurgeSnapshots(Duration min_age);
@@ -27,6 +31,7 @@ class ExpiryMonitor {
  private:
   struct SessionState {
     Duration silence{};
+    bool is_expiring = false;
     Version as_of_version;
     std::vector<InodeId> held_inodes;
   };

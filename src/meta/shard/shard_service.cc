@@ -13,6 +13,7 @@ namespace {
 
 // A release holds a volume for milliseconds. Waiting is cheaper than having clients send their payload again.
 constexpr Duration kMaxHoldWait = 500ms;
+constexpr Duration kExpiryPollInterval = 10ms;
 constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
 // Even at their longest encoding, they fit into one message.
 constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
@@ -420,7 +421,13 @@ Task<Result<typename Request::Response>> ShardService::HandleBackupQuery(const P
   if (std::is_same_v<Request, ReadMirrorPageRequest>) {
     ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   }
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
+  auto response =
+      co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
+  if constexpr (std::is_same_v<Request, GetBackupStatusRequest>) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+    if (response.ok()) response->is_reverting |= leadership_->backup_worker.IsFinishingRevert(request.volume);
+  }
+  co_return response;
 }
 
 template <typename Request>
@@ -453,6 +460,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   const auto list_keys = [&] { return ListChangedKeys(shard_.state(), request.mutations); };
   co_await shard_.group().PreloadRecords(list_keys);
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
+  leadership_->expiry_monitor.RecordMutations(request.mutations);
   request.is_space_low = shard_.group().IsSpaceLow();
   const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
   const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
@@ -513,7 +521,11 @@ Task<Result<std::vector<Result<RecallNotice>>>> ShardService::HandleWatchRecalls
                                                                                  WatchShardRecallsRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   for (const WatchRecallsRequest& watch : request.watches) {
-    leadership_->expiry_monitor.RecordActivity(watch.volume, watch.session, watch.principal);
+    // The answer lets the host grant delegated locks, so it must follow an expiry that is in the log.
+    while (!leadership_->expiry_monitor.RecordActivity(watch.volume, watch.session, watch.principal)) {
+      co_await context_.runtime.Sleep(kExpiryPollInterval);
+      ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+    }
   }
   const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
   co_return co_await recalls->HandleWatches(std::move(request.watches));

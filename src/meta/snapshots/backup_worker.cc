@@ -1,5 +1,7 @@
 #include "meta/snapshots/backup_worker.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 
 namespace rowan {
@@ -68,6 +70,8 @@ Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhas
   if (phase != volume::RevertPhase::kFinishing) {
     co_return (co_await proposal).status();
   }
+  finishing_volumes_.insert(volume);
+  const absl::Cleanup finish = [&] { finishing_volumes_.erase(volume); };
   ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; }, std::move(proposal)));
   co_await leases_.watches().RevokeAll();
   co_return Status{};

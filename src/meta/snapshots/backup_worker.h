@@ -14,6 +14,8 @@ class BackupWorker {
 
   // Looks for work now, instead of at the next tick.
   void Wake() { woken_.NotifyAll(); }
+  // After its last log entry, a revert lasts until the hosts have dropped their pages of the replaced content.
+  bool IsFinishingRevert(VolumeId volume) const { return finishing_volumes_.contains(volume); }
 
  private:
   Task<> Run();
@@ -30,6 +32,7 @@ class BackupWorker {
   const Term term_;
   WaitQueue woken_;
   std::set<VolumeId> served_volumes_;
+  std::set<VolumeId> finishing_volumes_;
   TaskGroup tasks_;
 };
 

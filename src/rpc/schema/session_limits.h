@@ -2,10 +2,15 @@
 
 #include <cstddef>
 
+#include "base/units.h"
+
 namespace rowan {
 
 // A shard keeps a session's results from its lowest unfinished sequence on (I4), and refuses a mutation that would
 // exceed this many.
 inline constexpr size_t kMaxUnfinishedResults = 16384;
+
+// The lowest `meta.session_timeout`. Clients renew their sessions about every 5 s.
+inline constexpr Duration kMinSessionTimeout = 10s;
 
 }  // namespace rowan
