@@ -267,7 +267,7 @@ def test_revert_refreshes_many_mappings(shots_cluster, clients):
             mappings.append(stack.enter_context(mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)))
         assert all(mapping[:] == b"new" for mapping in mappings)
         shots_cluster.run("volume", "revert", "shots", "old", "--yes")
-        wait_until(lambda: all(mapping[:] == b"old" for mapping in mappings), "the mappings are reverted", 15)
+        assert all(mapping[:] == b"old" for mapping in reversed(mappings))
 
 
 @with_and_without_leases
