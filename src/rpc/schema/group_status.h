@@ -34,9 +34,19 @@ struct GroupStatus {
   std::vector<NodeId> learners;
   // Why this member does not vote or answer; empty if it does.
   std::string blocked_reason;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  // The stores of which a majority must run unless all voters do (I15). During a change, those of both lists.
+  std::vector<NodeId> witnesses;
+  // Of a leader: the witnesses that do not answer it, or have lost their records.
+  std::vector<NodeId> silent_witnesses;
+  // Of a leader: the group should have witnesses, but has none yet, or no majority of them answers.
+  bool lacks_witnesses = false;
+  // A commit or an election has had a majority of the voters for a second, and waits for the witnesses.
+  bool is_waiting_for_witnesses = false;
 };
 
-// Served by gateways and stores: the highest CommitPoint of `group` that they have seen.
+// Served by the observers, which are all gateways and stores: the highest CommitPoint of `group` that they have seen.
 struct GetWitnessRecordRequest {
   static constexpr Method kMethod{700, "GetWitnessRecord", Role::kServer};
   using Response = CommitPoint;

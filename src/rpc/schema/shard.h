@@ -42,6 +42,10 @@ struct CommitResponse {
   std::vector<Result<MutationResult>> mutation_results;
   std::vector<Status> relocation_results;
   Duration batch_interval{};  // The least time that the leader asks for between two commits of a gateway.
+
+  static constexpr size_t kBaseFieldCount = 4;
+  // The shard has witnesses. Until it has, the gateway flushes `commit_point` before it acknowledges a result (I15).
+  bool is_witnessed = false;
 };
 
 // One log entry. Each mutation is deduplicated first; a new one then fails with kFenced unless `generation` is the
