@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/legacy_errors.h"
 #include "base/units.h"
 
 namespace rowan {
@@ -134,17 +135,35 @@ void Decoder::Fail() {
   input_ = {};
 }
 
+// The low byte of the varint is the code. The rest is 0 if the cause is omitted, and otherwise the cause plus 1.
+void EncodeStatusFields(Encoder& encoder, const Status& status) {
+  const bool has_cause = !status.ok() && encoder.error_causes() == ErrorCauses::kInclude;
+  const uint64_t encoded_cause = has_cause ? static_cast<uint64_t>(status.cause) + 1 : 0;
+  encoder.WriteVarint(encoded_cause << 8 | static_cast<uint8_t>(status.code));
+  EncodeValue(encoder, status.message);
+}
+
+Status DecodeStatusFields(Decoder& decoder, uint64_t encoded_code) {
+  const auto code = static_cast<ErrorCode>(encoded_code & UINT8_MAX);
+  const uint64_t encoded_cause = encoded_code >> 8;
+  std::string message(decoder.ReadBytes(decoder.ReadVarint()));
+  if (encoded_cause == 0) return MakeLegacyError(code, std::move(message));
+  if (code == ErrorCode::kOk || encoded_cause - 1 > UINT8_MAX) {
+    decoder.Fail();
+    return MakeError(ErrorCode::kCorrupt);
+  }
+  return {.code = code, .message = std::move(message), .cause = static_cast<ErrorCause>(encoded_cause - 1)};
+}
+
 // The encoding of a struct with the fields `code` and `message`.
 void Codec<Status>::Encode(Encoder& encoder, const Status& status) {
   encoder.WriteVarint(2);
-  EncodeValue(encoder, status.code);
-  EncodeValue(encoder, status.message);
+  EncodeStatusFields(encoder, status);
 }
 
 void Codec<Status>::Decode(Decoder& decoder, Status& status) {
   if (decoder.ReadVarint() != 2) return decoder.Fail();
-  DecodeValue(decoder, status.code);
-  DecodeValue(decoder, status.message);
+  status = DecodeStatusFields(decoder, decoder.ReadVarint());
 }
 
 Status MakeMalformedEncodingError(size_t size) {

@@ -44,11 +44,18 @@ enum class UnknownFields : uint8_t {
   kSkip,    // For messages.
 };
 
+// Whether the encoding of an error has its ErrorCause. A decoder accepts both forms: see legacy_errors.h.
+enum class ErrorCauses : uint8_t {
+  kOmit,     // For log entries, stored records, and peers of release 0.4.
+  kInclude,  // For responses to other peers.
+};
+
 inline constexpr size_t kMaxVarintBytes = 10;
 
 class Encoder {
  public:
   Encoder() = default;
+  explicit Encoder(ErrorCauses error_causes) : error_causes_(error_causes) {}
   Encoder(const Encoder&) = delete;
   Encoder& operator=(const Encoder&) = delete;
 
@@ -67,6 +74,7 @@ class Encoder {
   // Writes the size and then the content of `nested`, and leaves that empty.
   void WriteNested(Encoder& nested);
 
+  ErrorCauses error_causes() const { return error_causes_; }
   size_t size() const { return finished_.size() + (cursor_ - begin_); }
   // Both leave the encoder empty, and without memory of its own.
   BufferList TakeBuffers();
@@ -83,6 +91,7 @@ class Encoder {
   // Moves the bytes from `begin_` to `cursor_` to `finished_`.
   void FinishPending();
 
+  ErrorCauses error_causes_ = ErrorCauses::kOmit;
   BufferList finished_;
   // Short output never leaves `inline_bytes_`. Longer output goes to chunks, which are shared with the result.
   Buffer chunk_;
@@ -229,7 +238,7 @@ struct Codec<T> {
  private:
   static void EncodeField(Encoder& encoder, size_t index, const auto& field) {
     if (index < T::kBaseFieldCount) return EncodeValue(encoder, field);
-    Encoder nested;
+    Encoder nested(encoder.error_causes());
     EncodeValue(nested, field);
     encoder.WriteNested(nested);
   }
@@ -333,6 +342,11 @@ struct Codec<std::optional<T>> {
   }
 };
 
+// The code of `status`, with its cause if the encoder includes causes, and then its message.
+void EncodeStatusFields(Encoder& encoder, const Status& status);
+// Reads what follows the varint `encoded_code`.
+Status DecodeStatusFields(Decoder& decoder, uint64_t encoded_code);
+
 template <>
 struct Codec<Status> {
   static void Encode(Encoder& encoder, const Status& status);
@@ -343,14 +357,14 @@ template <typename T>
 struct Codec<Result<T>> {
   using Parts = TypeList<T>;
   static void Encode(Encoder& encoder, const Result<T>& result) {
-    EncodeValue(encoder, result.code());
-    result.ok() ? EncodeValue(encoder, *result) : EncodeValue(encoder, result.status().message);
+    if (!result.ok()) return EncodeStatusFields(encoder, result.status());
+    EncodeValue(encoder, ErrorCode::kOk);
+    EncodeValue(encoder, *result);
   }
   static void Decode(Decoder& decoder, Result<T>& result) {
-    ErrorCode code{};
-    DecodeValue(decoder, code);
-    if (code == ErrorCode::kOk) return DecodeValue(decoder, *(result = T{}));
-    result = Status{code, std::string(decoder.ReadBytes(decoder.ReadVarint()))};
+    const uint64_t encoded_code = decoder.ReadVarint();
+    if (encoded_code == 0) return DecodeValue(decoder, *(result = T{}));
+    result = DecodeStatusFields(decoder, encoded_code);
   }
 };
 
@@ -416,8 +430,8 @@ template <typename Key, typename Value, typename Compare>
 struct Codec<std::map<Key, Value, Compare>> : ContainerCodec<std::map<Key, Value, Compare>, std::pair<Key, Value>> {};
 
 template <typename T>
-BufferList EncodeToBuffers(const T& value) {
-  Encoder encoder;
+BufferList EncodeToBuffers(const T& value, ErrorCauses error_causes = ErrorCauses::kOmit) {
+  Encoder encoder(error_causes);
   EncodeValue(encoder, value);
   return encoder.TakeBuffers();
 }

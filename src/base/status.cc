@@ -50,6 +50,8 @@ constexpr auto kErrors = std::to_array<ErrorDescription>({
     {ErrorCode::kQuotaExceeded, "quota exceeded", EDQUOT},
     {ErrorCode::kWouldBlock, "lock is held", EAGAIN},
     {ErrorCode::kBusy, "busy", EBUSY},
+    {ErrorCode::kTransactionConflict, "transaction conflict", EBUSY},
+    {ErrorCode::kCrossDevice, "cross-device link", EXDEV},
     {ErrorCode::kInterrupted, "interrupted", EINTR},
     {ErrorCode::kNotSupported, "not supported", EOPNOTSUPP},
 });
@@ -76,7 +78,7 @@ bool IsRetryable(ErrorCode code) {
 std::string Status::ToString() const { return message.empty() ? std::string(GetErrorName(code)) : message; }
 
 bool Status::operator==(const Status& other) const {
-  if (code != other.code || message != other.message) return false;
+  if (code != other.code || cause != other.cause || message != other.message) return false;
   return leader_address && other.leader_address ? *leader_address == *other.leader_address
                                                 : leader_address == other.leader_address;
 }
@@ -89,7 +91,7 @@ Status MakeRedirectError(std::string leader_address) {
 
 std::shared_ptr<const Status> internal::StoreErrorDetails(Status error) {
   ROWAN_CHECK(!error.ok());
-  if (error.message.empty() && error.leader_address == nullptr) return nullptr;
+  if (error.message.empty() && error.leader_address == nullptr && error.cause == ErrorCause::kNone) return nullptr;
   return std::make_shared<const Status>(std::move(error));
 }
 

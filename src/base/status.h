@@ -53,6 +53,24 @@ enum class ErrorCode : uint8_t {
   kOverloaded,  // The server is healthy, but has refused this attempt, which had no effect. Retry after a backoff.
   kRecallNeeded,   // Another session has a write lease or lock delegation. This attempt had no effect.
   kUploadMissing,  // The gateway cannot use a direct upload. This attempt had no effect; send the data with the next.
+  // The following need feature version 5.
+  kCrossDevice,          // A link or rename would cross the boundary of a transaction (EXDEV).
+  kTransactionConflict,  // A commit conflicts with another's change. It had no effect, and the transaction stays open.
+};
+
+// The specific reason for an error, where a caller must tell it from others with the same ErrorCode. The code alone
+// decides about retries and errno. No caller inspects a message. Values are part of the wire format: append only.
+enum class ErrorCause : uint8_t {
+  kNone,
+  // The stores that could have an object have answered that they lack it, or that it is corrupt. The code can be
+  // kUnavailable, because a repair may still succeed.
+  kDataLost,
+  kDataLostAtSource,  // A mirror could not copy the file: see MarkLostData.
+  kVolumeDeleted,     // With kStale: the whole volume is gone, not only an inode or snapshot.
+  kFreeingSpace,      // The stores are full, but a later attempt of the write may find space.
+  kRetainedQuota,     // The mutation needs the allowance of a broken write lease.
+  kMoveCancelled,     // With kNoSpace: the volume's move has been cancelled for good.
+  kRevisionChanged,   // With kConflict: another request about the subject has applied first. See request_id.h.
 };
 
 std::string_view GetErrorName(ErrorCode code);
@@ -65,6 +83,7 @@ struct [[nodiscard]] Status {
   std::string message;
   // With kNotLeader, if the leader is known. Only the error of a whole call carries it to the caller.
   std::shared_ptr<const std::string> leader_address;
+  ErrorCause cause = ErrorCause::kNone;
 
   bool ok() const { return code == ErrorCode::kOk; }
   // The message, or the error name if there is none.
@@ -74,9 +93,31 @@ struct [[nodiscard]] Status {
 
 inline Status MakeError(ErrorCode code) { return {code, {}}; }
 
+namespace internal {
+
+inline void InheritCause(ErrorCause& /*cause*/, const auto& /*argument*/) {}
+inline void InheritCause(ErrorCause& cause, const Status& argument) {
+  if (argument.cause != ErrorCause::kNone) cause = argument.cause;
+}
+
+}  // namespace internal
+
+// An error that wraps another, by having that Status among its `arguments`, inherits its cause.
 template <typename... Arguments>
 Status MakeError(ErrorCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return {code, fmt::vformat(format, fmt::make_format_args(arguments...))};
+  Status error{code, fmt::vformat(format, fmt::make_format_args(arguments...))};
+  (internal::InheritCause(error.cause, std::as_const(arguments)), ...);
+  return error;
+}
+
+template <typename... Arguments>
+Status MakeError(ErrorCode code, ErrorCause cause, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {.code = code, .message = fmt::vformat(format, fmt::make_format_args(arguments...)), .cause = cause};
+}
+
+// Whether a read has failed because its data no longer exists, and not because of an outage.
+inline bool IsDataLost(const Status& read_error) {
+  return read_error.cause == ErrorCause::kDataLost || read_error.cause == ErrorCause::kDataLostAtSource;
 }
 
 // `leader_address` is empty if the leader is unknown.

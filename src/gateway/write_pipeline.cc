@@ -1,6 +1,6 @@
 #include "gateway/write_pipeline.h"
 
-#include "rpc/schema/error_messages.h"
+#include "base/legacy_errors.h"
 
 namespace rowan {
 namespace {
@@ -66,7 +66,7 @@ Task<Result<PackedData>> WritePipeline::StoreData(const PeerIdentity& peer, Muta
   if (stored.code() == ErrorCode::kNoSpace) {
     uploads_.RemoveAllReservations();
     if ((co_await attachment_.ReclaimSpace()).code != ErrorCode::kNoSpace) {
-      co_return MakeError(ErrorCode::kUnavailable, "{}", kFreeingSpaceMessage);
+      co_return MakeError(ErrorCode::kUnavailable, ErrorCause::kFreeingSpace, "{}", kFreeingSpaceMessage);
     }
   }
   co_return stored;

@@ -32,7 +32,8 @@ struct FrameHeader {
   uint32_t body_size = 0;
   FrameType type = FrameType::kRequest;
   union {
-    // Unless it is kOk, the body of a response is the error message, or with kNotLeader the leader's address.
+    // Unless it is kOk, the body of a response is the ErrorCause (from wire version 5 on) and the message, or with
+    // kNotLeader the leader's address.
     ErrorCode error = ErrorCode::kOk;
     // From the client: its Runtime::GetLoadLevel.
     uint8_t load_level;

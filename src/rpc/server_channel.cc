@@ -28,9 +28,9 @@ Status CountExpiredRequest(Metrics& metrics) {
   return MakeError(ErrorCode::kOverloaded, "the request's deadline passed before the server could start it");
 }
 
-Buffer EncodeErrorBody(const Status& error) {
-  if (error.code != ErrorCode::kNotLeader) return Buffer::Copy(error.message);
-  return error.leader_address ? Buffer::Copy(*error.leader_address) : Buffer();
+Buffer EncodeErrorBody(const Status& error, const PeerIdentity& peer) {
+  if (error.code == ErrorCode::kNotLeader) return error.leader_address ? Buffer::Copy(*error.leader_address) : Buffer();
+  return Buffer::Copy(peer.uses_wire_version_4 ? error.message : static_cast<char>(error.cause) + error.message);
 }
 
 PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
@@ -405,7 +405,7 @@ void ServerChannel::SendResponse(const FrameHeader& request, const Result<Buffer
   header.call_id = request.call_id;
   if (!result.ok()) {
     header.error = result.code();
-    link_->Send(header, EncodeErrorBody(result.status()));
+    link_->Send(header, EncodeErrorBody(result.status(), peer()));
   } else if (result->size() > kMaxMessageBytes) {
     return SendResponse(request, CheckMessageSize(result->size()));
   } else if (unsent_bytes_ > context_.options.request_budget_bytes) {

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "rpc/schema/lost_data.h"
+#include "base/legacy_errors.h"
 
 namespace rowan {
 
@@ -78,7 +78,8 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
     do {
       if (HasAllPieces() || ListSources(rows).size() == group_.data_fragment_count) co_return AssembleBlocks();
       if (IsObjectMissing(/*counts_corrupt_fragments=*/false)) {
-        co_return MakeError(ErrorCode::kNotFound, "{} {}", kLostFragmentsMessage, request_.object);
+        co_return MakeError(ErrorCode::kNotFound, ErrorCause::kDataLost, "{} {}", kLostFragmentsMessage,
+                            request_.object);
       }
     } while (std::ranges::any_of(calls_, &Call::is_pending) &&
              co_await WaitUntil(context_.runtime, call_completed_,
@@ -86,8 +87,8 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
   }
   if (HasFailure(ErrorCode::kStaleEpoch)) co_return MakeError(ErrorCode::kStaleEpoch);
   if (IsObjectMissing(/*counts_corrupt_fragments=*/true)) {
-    co_return MakeError(ErrorCode::kUnavailable, "{} {} intact: {}", kLostFragmentsMessage, request_.object,
-                        last_error_);
+    co_return MakeError(ErrorCode::kUnavailable, ErrorCause::kDataLost, "{} {} intact: {}", kLostFragmentsMessage,
+                        request_.object, last_error_);
   }
   co_return MakeError(ErrorCode::kUnavailable, "cannot reach {} good fragments of object {}: {}",
                       group_.data_fragment_count, request_.object,

@@ -1,6 +1,6 @@
 #include "store_client/replica_reader.h"
 
-#include "rpc/schema/lost_data.h"
+#include "base/legacy_errors.h"
 #include "runtime/interruptible_task.h"
 #include "store_client/coded_read.h"
 
@@ -130,7 +130,7 @@ Task<Result<Buffer>> ReplicaReader::ReadStoredOrForwarded(Read& read) {
   if (forwarded.ok()) co_return forwarded;
   // The object is gone only if both the stores and the shard say so.
   if (!IsDataLost(stored.status()) || forwarded.code() == ErrorCode::kNotFound) co_return stored;
-  co_return Status{ErrorCode::kUnavailable, forwarded.status().ToString()};
+  co_return MakeError(ErrorCode::kUnavailable, "{}", forwarded.status());
 }
 
 Task<Result<Buffer>> ReplicaReader::ReadForwarded(ReadBlocksRequest request) {
@@ -235,11 +235,11 @@ Task<Result<Buffer>> ReplicaReader::ReadCopies(Read& read, const PlacementGroup&
   if (attempt.result.ok() || attempt.result.code() == ErrorCode::kOutOfRange) co_return std::move(attempt.result);
   if (attempt.is_epoch_stale) co_return MakeError(ErrorCode::kStaleEpoch);
   if (!stores.empty() && attempt.missing_count == stores.size()) {
-    co_return MakeError(ErrorCode::kNotFound, "{} {}", kLostCopiesMessage, request.object);
+    co_return MakeError(ErrorCode::kNotFound, ErrorCause::kDataLost, "{} {}", kLostCopiesMessage, request.object);
   }
   if (!stores.empty() && attempt.missing_count + attempt.corrupt_count == stores.size()) {
-    co_return MakeError(ErrorCode::kUnavailable, "{} {} intact: {}", kLostCopiesMessage, request.object,
-                        attempt.result.status());
+    co_return MakeError(ErrorCode::kUnavailable, ErrorCause::kDataLost, "{} {} intact: {}", kLostCopiesMessage,
+                        request.object, attempt.result.status());
   }
   co_return MakeError(ErrorCode::kUnavailable, "cannot reach a good copy of object {}: {}", request.object,
                       attempt.result.status());

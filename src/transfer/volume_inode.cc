@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "rpc/schema/audit.h"
-#include "rpc/schema/lost_data.h"
 #include "runtime/synchronization.h"
 #include "transfer/copy_permissions.h"
 

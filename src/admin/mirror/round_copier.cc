@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/checksum.h"
-#include "rpc/schema/lost_data.h"
 
 namespace rowan {
 namespace {
@@ -206,7 +205,7 @@ class RoundCopier {
       co_return true;
     }
     // Such a file is listed by its first byte alone, so the rest of it would read as zeros.
-    if (error.message.find(kLostAtSourceMessage) != std::string::npos) co_return false;
+    if (error.cause == ErrorCause::kDataLostAtSource) co_return false;
     if (status.code != ErrorCode::kNoSpace) co_return false;
     if (!(co_await SendStep(MarkLostRange{lost, kCopyPlacementGroup})).ok()) co_return false;
     if (std::ranges::count(lost_ranges_, lost) == 0) lost_ranges_.push_back(lost);

@@ -6,7 +6,6 @@
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
-#include "rpc/schema/lost_data.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/snapshot_names.h"
 

@@ -114,7 +114,8 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity&
       ROWAN_CO_RETURN_IF_ERROR(found->second.status);
     }
     const auto found = state.volumes.find(outcome.volume);
-    if (found == state.volumes.end()) co_return MakeError(ErrorCode::kStale, "volume {:?} was deleted", request.name);
+    if (found == state.volumes.end())
+      co_return MakeError(ErrorCode::kStale, ErrorCause::kVolumeDeleted, "volume {:?} was deleted", request.name);
     if (found->second.phase != VolumePhase::kCreating) co_return found->second.info;
   } while (co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline) && replica_.CheckLeadership().ok());
   co_return MakeError(
@@ -260,7 +261,7 @@ Result<VolumeInfo> AdminHandlers::AnswerQuery(const LookUpVolumeRequest& request
   if (!request.volume) return FindActiveVolume(replica_.state(), request.name);
   const auto found = replica_.state().volumes.find(request.volume);
   if (found != replica_.state().volumes.end() && found->second.phase == VolumePhase::kActive) return found->second.info;
-  return MakeError(ErrorCode::kStale, "volume {} was deleted", request.volume);
+  return MakeError(ErrorCode::kStale, ErrorCause::kVolumeDeleted, "volume {} was deleted", request.volume);
 }
 
 Result<std::optional<GroupId>> AdminHandlers::AnswerQuery(const LocateVolumeRequest& request) const {

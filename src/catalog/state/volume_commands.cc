@@ -135,7 +135,9 @@ Status ApplyCommand(ApplyContext& context, const SetRedundancyCommand& command) 
 Status ApplyCommand(ApplyContext& context, const DeleteVolumeCommand& command) {
   CatalogState& state = context.state;
   if (VolumeRecord* record = FindVolumeInPhase(state, command.volume, VolumePhase::kCreating)) {
-    AbandonCreation(context, *record, MakeError(ErrorCode::kStale, "volume {:?} was deleted", record->info.name));
+    AbandonCreation(
+        context, *record,
+        MakeError(ErrorCode::kStale, ErrorCause::kVolumeDeleted, "volume {:?} was deleted", record->info.name));
     return {};
   }
   const Result<VolumeInfo> volume = FindActiveVolume(state, command.name);

@@ -1,5 +1,6 @@
 #include "catalog/volumes/shard_controller.h"
 
+#include "base/legacy_errors.h"
 #include "base/log.h"
 #include "catalog/releases/snapshot_cut.h"
 #include "catalog/service/keyed_tasks.h"
@@ -64,7 +65,7 @@ Task<> CreateVolume(CatalogReplica& replica, const NodeMonitor& monitor, VolumeR
 Task<> MoveVolume(CatalogReplica& replica, MoveShardVolumeRequest request) {
   GroupClient& source = replica.context().cluster.GetGroupClient(request.group);
   for (Result<bool> is_done; !is_done.ok() || !*is_done; is_done = co_await source.Call(request, kShardCallTimeout)) {
-    if (is_done.code() == ErrorCode::kNoSpace && is_done.status().message.ends_with(kMoveCancelledMessage)) {
+    if (is_done.status().cause == ErrorCause::kMoveCancelled) {
       std::ignore = co_await replica.ProposeUntilApplied(
           FinishVolumeMoveCommand{request.volume, request.move_id, /*is_cancelled=*/true});
       LogWarning("volume {} stays on shard {}: {}", request.volume, request.group,

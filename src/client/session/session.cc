@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "rpc/schema/error_messages.h"
 #include "rpc/schema/session_limits.h"
 
 namespace rowan {
@@ -38,7 +37,7 @@ bool CreatesVersion(const Operation& operation) {
 }  // namespace
 
 bool IsVolumeDeleted(const Status& error) {
-  return error.code == ErrorCode::kStale && error.message.starts_with("volume ") && error.message.ends_with(" deleted");
+  return error.code == ErrorCode::kStale && error.cause == ErrorCause::kVolumeDeleted;
 }
 
 Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
@@ -300,7 +299,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       if (pool_.runtime().Now() >= *hold_deadline) co_return error;
     }
     bool has_quota_wait_ended = false;
-    if (error.message.ends_with(kRetainedQuotaMessage) && pool_.options().io_timeout != Duration::zero()) {
+    if (error.cause == ErrorCause::kRetainedQuota && pool_.options().io_timeout != Duration::zero()) {
       if (!quota_deadline) quota_deadline = pool_.runtime().Now() + kRetainedQuotaTimeout;
       has_quota_wait_ended = pool_.runtime().Now() >= *quota_deadline;
     }
@@ -315,8 +314,8 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (is_outcome_unknown && (BypassesDeduplication(error.code) || IsVolumeDeleted(error))) {
       co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
     }
-    if (error.message.ends_with(kFreeingSpaceMessage)) co_return Status{ErrorCode::kNoSpace, error.message};
-    co_return IsRetryable(error.code) ? Status{ErrorCode::kUnavailable, error.ToString()} : error;
+    if (error.cause == ErrorCause::kFreeingSpace) co_return MakeError(ErrorCode::kNoSpace, "{}", error);
+    co_return IsRetryable(error.code) ? MakeError(ErrorCode::kUnavailable, "{}", error) : error;
   }
 }
 

@@ -1,5 +1,6 @@
 #include "meta/moves/target_space_monitor.h"
 
+#include "base/legacy_errors.h"
 #include "base/quantities.h"
 #include "cluster/topology_change.h"
 #include "rpc/schema/move_space.h"
@@ -46,8 +47,9 @@ Status TargetSpaceMonitor::CheckSpace() const {
   const uint64_t required_bytes = kMinAvailableBytes + std::min(copied_bytes_, kMaxRewrittenBytes);
   for (const auto& [address, available_bytes] : available_bytes_) {
     if (available_bytes >= required_bytes) continue;
-    return MakeError(ErrorCode::kNoSpace, "the disk of {} has {} available, but must keep {} after a copy of {}; {}",
-                     address, FormatSize(available_bytes), FormatSize(required_bytes), FormatSize(copied_bytes_),
+    return MakeError(ErrorCode::kNoSpace, ErrorCause::kMoveCancelled,
+                     "the disk of {} has {} available, but must keep {} after a copy of {}; {}", address,
+                     FormatSize(available_bytes), FormatSize(required_bytes), FormatSize(copied_bytes_),
                      kMoveCancelledMessage);
   }
   return {};

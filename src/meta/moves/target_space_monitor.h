@@ -12,7 +12,7 @@ class TargetSpaceMonitor {
  public:
   TargetSpaceMonitor(NodeContext context, GroupId target);
 
-  // Counts `byte_count` more bytes as copied, and waits while a member lacks space. Fails with kMoveCancelledMessage if
+  // Counts `byte_count` more bytes as copied, and waits while a member lacks space. Fails with kMoveCancelled if
   // that lasts. A member that is down or of an earlier release does not count.
   Task<Status> WaitForSpace(uint64_t byte_count);
 

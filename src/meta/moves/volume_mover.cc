@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/legacy_errors.h"
 #include "base/log.h"
 #include "meta/moves/target_space_monitor.h"
 #include "rpc/schema/move_space.h"
@@ -31,7 +32,7 @@ Result<bool> VolumeMover::AdvanceMove(const MoveShardVolumeRequest& request) {
   // No move brings a volume to its own source, so only a cancellation records the id here.
   if (const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(request.volume);
       summary.ok() && summary->last_move_id == request.move_id) {
-    return MakeError(ErrorCode::kNoSpace, "{}", kMoveCancelledMessage);
+    return MakeError(ErrorCode::kNoSpace, ErrorCause::kMoveCancelled, "{}", kMoveCancelledMessage);
   }
   if (!shard_.state().migrations().IsMovePending(request.volume, request.move_id)) return true;
   if (request.is_cancelling) cancelling_moves_[request.volume] = request.move_id;
@@ -74,7 +75,7 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
     if (const Status status = co_await CopyVolume(page); !status.ok()) {
       // The target has superseded all earlier attempts, and only the last page of this one activates it.
       std::ignore = co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw});
-      if (!status.message.ends_with(kMoveCancelledMessage)) co_return status;
+      if (status.cause != ErrorCause::kMoveCancelled) co_return status;
       LogWarning("moving volume {} to shard {} failed: {}", request.volume, request.target, status);
       co_return co_await CancelMove(request);
     }

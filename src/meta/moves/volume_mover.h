@@ -17,7 +17,7 @@ class VolumeMover {
       : context_(context), shard_(shard), leases_(leases), term_(shard.group().GetLeaderTerm()) {}
 
   // Call it on confirmed state. Starts the move unless it is running, and returns true if it is complete.
-  // Fails only with kMoveCancelledMessage.
+  // Fails only with kMoveCancelled.
   Result<bool> AdvanceMove(const MoveShardVolumeRequest& request);
 
  private:

@@ -1,12 +1,9 @@
-// What keeps a volume move (volume_move.h) from filling the disks of its target, and reports its cancellation.
+// What keeps a volume move (volume_move.h) from filling the disks of its target.
 #pragma once
 
 #include "rpc/schema/catalog.h"
 
 namespace rowan {
-
-// With kNoSpace, the answer to a MoveShardVolumeRequest whose move has been cancelled for good. Feature version 4.
-inline constexpr std::string_view kMoveCancelledMessage = "the move is cancelled: the target's disks lack space";
 
 // To any node: the available bytes of the file system of its data directory, without a meta server's headroom.
 struct GetAvailableDiskBytesRequest {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rpc/schema/lost_data.h"
+#include "base/legacy_errors.h"
 
 namespace rowan::volume {
 namespace {
@@ -84,7 +84,8 @@ Status ValidateRegularFile(const Inode& inode) {
 
 Status ValidateReadableFile(const Inode& inode) {
   if (!inode.lacks_data) return ValidateRegularFile(inode);
-  return MakeError(ErrorCode::kIoError, "cannot read inode {}: {}", inode.id(), kLostAtSourceMessage);
+  return MakeError(ErrorCode::kIoError, ErrorCause::kDataLostAtSource, "cannot read inode {}: {}", inode.id(),
+                   kLostAtSourceMessage);
 }
 
 Status ValidateDirectory(const Inode& inode) {

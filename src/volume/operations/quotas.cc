@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rpc/schema/error_messages.h"
+#include "base/legacy_errors.h"
 #include "volume/operations/sessions.h"
 
 namespace rowan::volume {
@@ -98,7 +98,8 @@ Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint3
   ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, user_bytes));
   if (!total.HasRoom(total.reservation.retained_bytes + volume_bytes) ||
       !user.HasRoom(user.reservation.retained_bytes + user_bytes)) {
-    return MakeError(context.is_buffered ? ErrorCode::kIoError : ErrorCode::kRecallNeeded, "{}", kRetainedQuotaMessage);
+    return MakeError(context.is_buffered ? ErrorCode::kIoError : ErrorCode::kRecallNeeded, ErrorCause::kRetainedQuota,
+                     "{}", kRetainedQuotaMessage);
   }
   // A recall waits for buffered changes, so they must not wait for a recall. See CheckLateChange for broken leases.
   if (context.is_buffered) return {};

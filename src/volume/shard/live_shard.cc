@@ -20,7 +20,7 @@ LiveShard::LiveShard(GroupId id, WriteBehindStore& shard_store, const MapOptions
 Result<LiveVolume*> LiveShard::FindVolume(VolumeId id) {
   if (const auto found = volumes.find(id); found != volumes.end()) return &found->second;
   if (store.Get(Key(Table::kDeletedVolumes, id))) {
-    return MakeError(ErrorCode::kStale, "volume {} has been deleted", id);
+    return MakeError(ErrorCode::kStale, ErrorCause::kVolumeDeleted, "volume {} has been deleted", id);
   }
   return MakeError(ErrorCode::kVolumeMoved, "volume {} is not on shard {}", id, group);
 }

@@ -25,6 +25,12 @@ TEST(StatusTest, PartsOfATemporaryResultOutliveIt) {
   EXPECT_EQ(value, text);
 }
 
+TEST(StatusTest, WrappingErrorInheritsTheCauseButNoTextSetsOne) {
+  const Status loss = MakeError(ErrorCode::kUnavailable, ErrorCause::kDataLost, "object {}", 7);
+  EXPECT_TRUE(IsDataLost(AddOne(MakeError(ErrorCode::kIoError, "volume {}: {}", 3, loss)).status()));
+  EXPECT_FALSE(IsDataLost(MakeError(ErrorCode::kNotFound, "path {}", "no store has object")));
+}
+
 TEST(StatusTest, ConvertsErrno) {
   EXPECT_EQ(MakeSystemError(ENOENT, "open x"), (Status{ErrorCode::kNotFound, "open x: No such file or directory"}));
   EXPECT_EQ(MakeSystemError(EIO, "read").code, ErrorCode::kIoError);
