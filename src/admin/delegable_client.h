@@ -12,11 +12,25 @@ inline Result<std::unique_ptr<AdminClient>> OpenDelegableClient(const Connection
   return config.catalog.empty() ? AdminClient::Create(std::move(config)) : AdminClient::Open(options);
 }
 
+// Sends `request` in a `Wrapper`, with the rights of a client's grant.
+template <template <typename> typename Wrapper, typename Request>
+Task<Result<typename Request::Response>> CallThroughGateway(ServerPool& gateways, Request request) {
+  return CallConditionally(gateways.runtime(), gateways.feature_version(), std::move(request),
+                           [&gateways]<typename Message>(Message message) {
+                             if constexpr (std::same_as<Message, Request>) {
+                               return gateways.Call(Wrapper<Message>{std::move(message)});
+                             } else {
+                               return gateways.Call(DelegatedRequest<Message>{std::move(message)});
+                             }
+                           });
+}
+
 template <typename Request>
   requires SnapshotRequest<Request> || PublisherRequest<Request>
 Result<typename Request::Response> CallDelegable(AdminClient& admin, const Request& request) {
   if (admin.IsClient()) {
-    return admin.CallGateway(DelegatedRequest<Request>{request});
+    ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
+    return admin.runtime().Run(CallThroughGateway<DelegatedRequest>(*pool, request));
   }
   if constexpr (SnapshotRequest<Request>) {
     return admin.CallVolume(request);

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "admin/conditional_call.h"
 #include "rpc/group_client.h"
 #include "rpc/schema/catalog.h"
 
@@ -19,10 +20,12 @@ class GroupDirectory {
   Task<Status> RefreshTopology(Duration timeout = kCallTimeout);
   const Topology& topology() const { return topology_; }
 
-  // As GroupClient::Call. The message of an outage names `group`.
+  // As GroupClient::Call, and a change is conditional. The message of an outage names `group`.
   template <typename Request>
   Task<Result<typename Request::Response>> CallGroup(GroupId group, Request request, Duration timeout = kCallTimeout) {
-    auto result = co_await GetGroupClient(group).Call(request, timeout);
+    auto result = co_await CallConditionally(
+        rpc_client_.runtime(), topology_.feature_version, std::move(request),
+        [this, group, timeout](const auto& message) { return GetGroupClient(group).Call(message, timeout); });
     if (!result.ok()) {
       co_return DescribeFailure(group, result.status());
     }

@@ -8,6 +8,7 @@
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/delegation.h"
 #include "rpc/schema/mirror_delegation.h"
+#include "rpc/schema/revision.h"
 #include "rpc/schema/snapshot_names.h"
 
 namespace rowan {
@@ -43,18 +44,23 @@ Status CheckVolumeRight(ClusterView& cluster, const PeerIdentity& peer, const st
   return status;
 }
 
-// Forwards `request` to the shard of its volume if the grant of `peer` has `right`.
 template <typename Request>
-Task<Result<typename Request::Response>> CallShardWithRight(ClusterView& cluster, const PeerIdentity& peer,
-                                                            Request request, bool Grant::* right) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await cluster.FindVolume(request.volume));
-  ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(cluster, peer, volume.name, right));
+Task<Result<typename Request::Response>> CallShard(ClusterView& cluster, const VolumeInfo& volume, Request request) {
   request.group = volume.group;
   auto response = co_await cluster.GetGroupClient(volume.group).Call(request, kForwardTimeout);
   if (response.code() == ErrorCode::kVolumeMoved) {
     cluster.ForgetVolume(volume.id);
   }
   co_return response;
+}
+
+// Forwards `request` to the shard of its volume if the grant of `peer` has `right`.
+template <typename Request>
+Task<Result<typename Request::Response>> CallShardWithRight(ClusterView& cluster, const PeerIdentity& peer,
+                                                            Request request, bool Grant::* right) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await cluster.FindVolume(request.volume));
+  ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(cluster, peer, volume.name, right));
+  co_return co_await CallShard(cluster, volume, std::move(request));
 }
 
 // These copy only the fields that a client may choose.
@@ -86,6 +92,17 @@ Task<Result<typename Request::Response>> ForwardRequest(NodeContext context, con
   }
   const ForwardedRequest<Request> forwarded{peer.name, std::move(request)};
   co_return co_await context.cluster.GetGroupClient(kCatalogGroup).Call(forwarded, kForwardTimeout);
+}
+
+// A revision is only a count of requests, so these two need no grant. The request that follows does.
+Task<Result<uint64_t>> ForwardRequest(NodeContext context, const PeerIdentity& /*peer*/,
+                                      GetCatalogRevisionRequest request) {
+  co_return co_await context.cluster.GetGroupClient(kCatalogGroup).Call(request, kForwardTimeout);
+}
+Task<Result<uint64_t>> ForwardRequest(NodeContext context, const PeerIdentity& /*peer*/,
+                                      GetShardRevisionRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(request.volume));
+  co_return co_await CallShard(context.cluster, volume, request);
 }
 
 template <typename Request>
@@ -154,6 +171,8 @@ void RegisterHandler(NodeContext context) {
 }  // namespace
 
 void RegisterDelegationHandlers(NodeContext context) {
+  RegisterHandler<GetCatalogRevisionRequest>(context);
+  RegisterHandler<GetShardRevisionRequest>(context);
   RegisterHandler<CreateSnapshotRequest>(context);
   RegisterHandler<SetSnapshotDeletedRequest>(context);
   RegisterHandler<PublishReleaseRequest>(context);

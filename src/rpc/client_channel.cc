@@ -354,10 +354,6 @@ void ClientChannel::CloseLink(LinkIterator link, const Status& cause) {
 void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   if (&link != active_link_) return;
   std::vector<QueuedRequest>& queue = GetQueue(lane);
-  if (!server_clock_.has_sample() &&
-      std::ranges::any_of(queue, [](const QueuedRequest& queued) { return queued.request.has_strict_deadline; })) {
-    return SendPing();  // HandleInput resumes the queue.
-  }
   const uint8_t load_level = queue.empty() ? 0 : runtime_.GetLoadLevel();
   for (const auto& [request, call, is_one_way] : queue) {
     const bool is_permitted = identity_error_.ok() || request.method.kind == MethodKind::kDiscovery;
@@ -373,10 +369,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
       CountBulkBytes(request.body.size());
       header.call_id = call->id_;
       header.user_id = request.user_id;
-      header.time =
-          request.has_strict_deadline
-              ? server_clock_.ConvertStrictDeadline(std::min(call->deadline_, runtime_.Now() + kMaxStrictDelay))
-              : server_clock_.ConvertDeadline(GetDeadline(*call), call->start_time_);
+      header.time = server_clock_.ConvertDeadline(GetDeadline(*call), call->start_time_);
     }
     link.Send(header, request.body);
     has_unanswered_frames_ = true;
@@ -424,11 +417,6 @@ void ClientChannel::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
   }
   last_receive_time_ = runtime_.Now();
   has_unanswered_frames_ = has_unanswered_ping_ = false;
-  if (unsampled_server_time_ && !server_clock_.has_sample() && active_link_ != nullptr) {
-    for (const Lane queued_lane : {Lane::kShort, Lane::kBulk}) {
-      if (!GetQueue(queued_lane).empty()) active_link_->RequestWrite(queued_lane);
-    }
-  }
   if (unsampled_server_time_) server_clock_.AddSample(*unsampled_server_time_, last_receive_time_);
   unsampled_server_time_.reset();
   input_received_.NotifyAll();

@@ -21,13 +21,6 @@ bool IsRoutingError(ErrorCode code) {
          code == ErrorCode::kOverloaded;
 }
 
-Task<Result<Buffer>> CallThroughRelay(RpcClient& rpc_client, const Address& address, const RelayRequest& request) {
-  EncodedRequest encoded = rpc_client.EncodeRequest(request);
-  encoded.has_strict_deadline = request.has_strict_deadline;
-  return RpcClient::DecodeResponse<Buffer>(
-      rpc_client.CallEncoded(address, std::move(encoded), request.timeout, GroupClient::kSilenceTimeout));
-}
-
 }  // namespace
 
 GroupClient::GroupClient(RpcClient& rpc_client, GroupId group, std::vector<Address> members)
@@ -57,9 +50,9 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
       Task<Result<Buffer>> call =
           route.relay.empty()
               ? rpc_client_.CallEncoded(GetLoopAddress(route.leader), request, remaining, kSilenceTimeout)
-              : CallThroughRelay(
-                    rpc_client_, GetLoopAddress(route.relay),
-                    {group_, route.leader, request.method.id, request.body, remaining, request.has_strict_deadline});
+              : rpc_client_.Call(GetLoopAddress(route.relay),
+                                 RelayRequest{group_, route.leader, request.method.id, request.body, remaining},
+                                 remaining, kSilenceTimeout);
       Result<Buffer> response = co_await call;
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
       // An attempt that the deadline cut short says less about the cause than the one before it.

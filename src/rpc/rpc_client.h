@@ -23,16 +23,9 @@ struct PeerDirectory;
 // Calls to the result use a link of their own, which the server can give to the event loop that serves `route_key`.
 Address AddRouteKey(const Address& address, uint32_t route_key);
 
-// A request that is made once but must not apply after its sender has given up, or a wrapper of one.
-template <typename Request>
-concept AdministrativeChange =
-    requires(Request change) { change.request_id; } || requires(Request wrapper) { wrapper.request.request_id; };
-
 struct EncodedRequest {
   Method method{};
   BufferList body;
-  // The server refuses the request unless it arrives within a short time, and within the call's timeout.
-  bool has_strict_deadline = false;
   uint32_t user_id = current_task_user_id;
 };
 
@@ -59,7 +52,7 @@ class RpcClient {
 
   template <typename Request>
   EncodedRequest EncodeRequest(const Request& request) const {
-    return {Request::kMethod, EncodeToBuffers(request), AdministrativeChange<Request>};
+    return {Request::kMethod, EncodeToBuffers(request)};
   }
   // Does not refer to `address` after it returns.
   Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,

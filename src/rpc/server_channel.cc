@@ -1,7 +1,6 @@
 #include "rpc/server_channel.h"
 
 #include "base/log.h"
-#include "rpc/schema/relay.h"
 #include "rpc/server_clock.h"
 
 namespace rowan {
@@ -347,19 +346,7 @@ ServerChannel::HostFlow& ServerChannel::GetFlow(AdmissionKey key, uint32_t user_
 }
 
 void ServerChannel::StartRequest(const Request& request, Buffer body) {
-  const Method& method = request.method->method;
-  // A relay's hop adds to the age of the request that it carries.
-  const bool has_age = (peer().role == Role::kAdmin || method.id == RelayedRequest::kMethod.id) &&
-                       method.kind == MethodKind::kInternal && request.header.time != 0;
-  handlers_.Spawn(has_age ? RunAdminHandler(request, std::move(body)) : RunHandler(request, std::move(body)));
-}
-
-// A strict deadline is at most kMaxStrictDelay after the request was sent.
-Task<> ServerChannel::RunAdminHandler(Request request, Buffer body) {
-  const TimePoint now = context_.runtime.Now();
-  PeerIdentity caller = peer();
-  caller.max_request_age = std::max(now + kMaxStrictDelay - DecodeDeadline(request.header.time, now), Duration::zero());
-  FinishRequest(request, co_await request.method->handler(caller, std::move(body)));
+  handlers_.Spawn(RunHandler(request, std::move(body)));
 }
 
 Task<> ServerChannel::RunHandler(Request request, Buffer body) {

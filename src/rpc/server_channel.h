@@ -150,7 +150,6 @@ class ServerChannel final : public internal::ListHook, private Link::Owner {
   void StartRequest(const Request& request, Buffer body);
   Task<> RunHandler(Request request, Buffer body);
   // Also sets PeerIdentity::max_request_age.
-  Task<> RunAdminHandler(Request request, Buffer body);
   void FinishRequest(const Request& request, const Result<BufferList>& result);
   FrameHeader MakeHeader(FrameType type) const;
   void SendResponse(const FrameHeader& request, const Result<BufferList>& result);

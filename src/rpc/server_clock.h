@@ -1,8 +1,6 @@
 // A client's estimate of a server's clock. Deadlines travel as readings of that clock, because a remaining duration
 // would not include the time that a request spends in socket buffers, which under overload is most of its life.
-//
-// An ordinary deadline errs towards being late, and only saves work. A strict one errs towards being early, because it
-// keeps a delayed request from undoing its sender's next one.
+// A deadline errs towards being late, and only saves work.
 #pragma once
 
 #include <algorithm>
@@ -12,9 +10,6 @@
 #include "base/units.h"
 
 namespace rowan {
-
-// Bounds how late a request with a strict deadline can arrive after its sender has been killed.
-inline constexpr Duration kMaxStrictDelay = 2s;
 
 // The value of FrameHeader::time for `time`: milliseconds modulo 2^32.
 inline uint32_t ConvertToFrameTime(TimePoint time) { return static_cast<uint32_t>((time - TimePoint()) / 1ms); }
@@ -38,13 +33,6 @@ class ServerClock {
     if (!best_ || deadline > best_->time + 1h) return 0;
     const Duration drift_margin = std::max(now - best_->time, Duration()) / 4 + 2ms;
     return best_->server_time + static_cast<uint32_t>((deadline - best_->time + drift_margin) / 1ms);
-  }
-
-  bool has_sample() const { return best_.has_value(); }
-  // Requires a sample. If that is too old, the server's refusal brings a new one.
-  uint32_t ConvertStrictDeadline(TimePoint deadline) const {
-    const auto elapsed_time = static_cast<uint32_t>((deadline - best_->time) / 1ms);
-    return std::max<uint32_t>(best_->server_time + elapsed_time, 1);
   }
 
  private:

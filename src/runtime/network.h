@@ -28,9 +28,7 @@ struct PeerIdentity {
   std::string host_name;
   static constexpr size_t kBaseFieldCount = 5;
   bool unused_flag_2 = false;
-  // Set by the RpcServer for an administrator's request with a strict deadline: it was sent at most this long before
-  // its handler started. No wall clock is involved.
-  std::optional<Duration> max_request_age;
+  std::optional<Duration> unused_duration;
   // Set by the RpcServer for a caller of Rowan 0.4, which knows no later alternative or enumerator.
   bool uses_wire_version_4 = false;
 };

@@ -20,8 +20,8 @@ DROP_RULES = """table ip loss {
 requires_nftables = pytest.mark.skipif(not shutil.which("nft"), reason="needs nftables")
 
 
-def does_killed_grant_apply(create_networked_cluster, is_revoked, environment=()):
-    """Delays the request for a write grant until its command has been killed and, optionally, a revocation is done."""
+def does_killed_grant_apply(create_networked_cluster, environment=()):
+    """Delays the request for a write grant until its command has been killed and a revocation is done."""
     names = [f"{role}-{index}" for role in ("meta", "store") for index in range(3)]
     cluster = create_networked_cluster(dict.fromkeys([*names, "gateway-0"], 0), 3)
     # The long names make the request's TLS record longer than the command's other records.
@@ -42,10 +42,9 @@ def does_killed_grant_apply(create_networked_cluster, is_revoked, environment=()
     wait_until(lambda: "packets 0 " not in run_nft("list ruleset"), "the request is dropped")
     grant.kill()
     grant.wait()
-    if is_revoked:
-        cluster.run("access", "revoke", host)
+    cluster.run("access", "revoke", host)
     grants = cluster.run("access", "list").stdout
-    # TCP then retransmits the request, which is valid for 2 s.
+    # TCP then retransmits the request.
     run_nft("flush chain ip loss output")
     with contextlib.suppress(TimeoutError):
         return wait_until(lambda: cluster.run("access", "list").stdout != grants, timeout=4)

@@ -10,7 +10,6 @@ import time
 
 import pytest
 
-from command_support import does_killed_grant_apply, requires_nftables
 from harness import wait_until
 from workload import MIB, get_status, write_files
 
@@ -108,10 +107,3 @@ def test_release_does_not_keep_garbage_if_compaction_was_delayed(create_cluster)
     cluster.wait_until_healthy()
     cluster.run("gc")
     assert becomes_true(lambda: 0 < get_status(cluster)["used_bytes"] < 3 * 10 * MIB, 5)
-
-
-@requires_nftables
-@pytest.mark.xfail(reason="KB25: a request is valid for 2 s, also after its command has been killed",
-                   raises=AssertionError, strict=False)
-def test_request_of_a_killed_command_does_not_apply_later(create_networked_cluster):
-    assert not does_killed_grant_apply(create_networked_cluster, is_revoked=False)

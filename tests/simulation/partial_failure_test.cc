@@ -1,5 +1,6 @@
 // Failures that leave every node running: cut links, and full and stalled disks.
 #include "rpc/schema/relay.h"
+#include "rpc/schema/revision.h"
 #include "simulation/scenario.h"
 
 namespace rowan {
@@ -153,18 +154,12 @@ TEST_F(PartialFailureTest, RelayedCallHasTheRightsOfItsCaller) {
 TEST_F(PartialFailureTest, RequestDelayedBehindARelayDoesNotFollowALaterCommand) {
   StartFarm();
   const std::string catalog_leader = cluster_->FindLeader(kCatalogGroup);
+  const uint64_t revision = *Run(cluster_->CallCatalog(GetCatalogRevisionRequest()));
   const auto relay_deletion = [&](std::string name, RequestId id) -> Task<Result<Buffer>> {
-    const RelayRequest relay{kCatalogGroup,
-                             cluster_->GetNode(catalog_leader).address,
-                             DeleteVolumeRequest::kMethod.id,
-                             EncodeToBuffer(DeleteVolumeRequest{id, std::move(name)}),
-                             5s,
-                             /*has_strict_deadline=*/true};
-    RpcClient client(cluster_->runtime());
-    EncodedRequest encoded = client.EncodeRequest(relay);
-    encoded.has_strict_deadline = true;
-    co_return co_await RpcClient::DecodeResponse<Buffer>(
-        client.CallEncoded(cluster_->GetNode(leader_).address, std::move(encoded), 5s, 5s));
+    id.read_revision = revision;
+    co_return co_await cluster_->CallNode(
+        leader_, RelayRequest{kCatalogGroup, cluster_->GetNode(catalog_leader).address, DeleteVolumeRequest::kMethod.id,
+                              EncodeToBuffer(DeleteVolumeRequest{id, std::move(name)}), 5s});
   };
   ASSERT_THAT(Run(relay_deletion("missing", cluster_->MakeRequestId())), HasCode(ErrorCode::kNotFound));
   const CreateVolumeRequest creation{cluster_->MakeRequestId(), "frames"};
@@ -178,7 +173,7 @@ TEST_F(PartialFailureTest, RequestDelayedBehindARelayDoesNotFollowALaterCommand)
   cluster_->RunFor(100ms);
   cluster_->simulator().UnblockAllLinks();
   cluster_->RunFor(5s);
-  EXPECT_THAT(deletion, testing::Optional(HasCode(ErrorCode::kUnavailable)));
+  EXPECT_THAT(deletion, testing::Optional(HasCode(ErrorCode::kConflict)));
   EXPECT_THAT(volume, testing::Optional(IsOk()));
   EXPECT_THAT(Run(cluster_->CallCatalog(LookUpVolumeRequest{.name = "frames"})), IsOk());
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "admin/admin_thread.h"
+#include "admin/delegable_client.h"
 #include "rpc/schema/mirror_delegation.h"
 #include "site/rate_limiter.h"
 
@@ -71,7 +72,7 @@ struct MirrorLink {
  private:
   template <typename Request>
   static Task<Result<typename Request::Response>> CallCluster(ClusterAccess& cluster, Request request) {
-    if (cluster.is_client) return cluster.gateways.Call(MirrorClientRequest<Request>{std::move(request)});
+    if (cluster.is_client) return CallThroughGateway<MirrorClientRequest>(cluster.gateways, std::move(request));
     if constexpr (requires { request.group; }) {
       return cluster.groups.CallVolume(std::move(request));
     } else {

@@ -10,6 +10,7 @@
 #include "catalog/volumes/name_reuse.h"
 #include "cluster/clock_poll.h"
 #include "cluster/topology_change.h"
+#include "rpc/schema/revision.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -40,22 +41,6 @@ auto MakeCommand(const PublishReleaseRequest& request) {
                                request.allows_unfinished_snapshots};
 }
 
-// For RequestOrder: a client, a channel, or a volume or node. Empty for a request that undoes no other.
-template <typename Request>
-std::string GetSubject(const Request& request) {
-  if constexpr (requires { request.grant; }) {
-    return fmt::format("client {:?}", request.grant.client_name);
-  } else if constexpr (requires { request.client_name; }) {
-    return fmt::format("client {:?}", request.client_name);
-  } else if constexpr (requires { request.channel; }) {
-    return fmt::format("channel {:?}", request.channel);
-  } else if constexpr (requires { request.name; }) {
-    return fmt::format("{:?}", request.name);
-  } else {
-    return {};
-  }
-}
-
 template <typename Request>
 void LogRequest(const std::string& caller_name, const Request& request, const Status& result) {
   LogInfo("audit: {:?} requested: {}; result: {}", caller_name, DescribeRequest(request), result);
@@ -74,23 +59,14 @@ template <typename Request>
 Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
   if (!request.request_id) co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
-  const TimePoint arrival_time = replica_.runtime().Now();
   std::optional<WallTime> time;
   if constexpr (std::is_same_v<Request, DeleteVolumeRequest>) {
     time = co_await GetDeletionTime(replica_.context(), kCatalogGroup);
     if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion4)) request.volume = VolumeId();
   }
-  if (const std::string subject = GetSubject(request);
-      !subject.empty() && !replica_.state().requests.outcomes.contains(request.request_id)) {
-    const TimePoint now = replica_.runtime().Now();
-    std::optional<Duration> max_age = peer.max_request_age;
-    if (max_age) *max_age += now - arrival_time;
-    request_order_.SetElectionTime(replica_.serving_start_time());
-    ROWAN_CO_RETURN_IF_ERROR(request_order_.Admit(subject, request.request_id, now, max_age));
-  }
   const LogIndex topology_version = replica_.state().topology.version;
   const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name, time);
-  LogRequest(peer.name, request, outcome.status());
+  if (outcome.status().cause != ErrorCause::kRevisionChanged) LogRequest(peer.name, request, outcome.status());
   if (outcome.ok() && replica_.state().topology.version != topology_version) {
     co_await monitor_.WaitForTopologyPropagation();
   }
@@ -364,6 +340,11 @@ void AdminHandlers::RegisterHandlers() {
   register_mutations
       .operator()<DeleteVolumeRequest, MoveVolumeRequest, SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest,
                   SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
+  server.Register<GetCatalogRevisionRequest>(
+      [this](const PeerIdentity&, GetCatalogRevisionRequest) -> Task<Result<uint64_t>> {
+        ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+        co_return replica_.state().requests.revision;
+      });
   server.Register(this, &AdminHandlers::HandleCreateVolume);
   server.Register(this, &AdminHandlers::HandleSetRedundancy);
   server.Register(this, &AdminHandlers::HandleRestoreVolume);

@@ -7,7 +7,6 @@
 #include "catalog/releases/retirement_controller.h"
 #include "catalog/releases/staging_controller.h"
 #include "catalog/topology/node_monitor.h"
-#include "rpc/request_order.h"
 #include "rpc/schema/delegation.h"
 #include "rpc/schema/volume_name.h"
 
@@ -72,7 +71,6 @@ class AdminHandlers {
   PublishController& publishes_;
   StagingController& staging_;
   RetirementController& retirement_;
-  RequestOrder request_order_;
   // Each publish is resolved against a state that includes the previous one.
   Semaphore publish_mutex_{1};
   // Likewise each drain or removal.

@@ -32,7 +32,6 @@ Task<Result<RaftGroup*>> CatalogReplica::Open(RaftHost& raft_host, GroupConfig c
 
 void CatalogReplica::SetServingTerm(Term term) {
   serving_term_ = term;
-  serving_start_time_ = runtime().Now();
   // A channel changes rarely, so it is leased again at once.
   leases_ = term ? std::make_shared<LeaseAuthority>(
                        runtime(), LeaseOptions{.quiet_period = {}},

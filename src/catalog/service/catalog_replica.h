@@ -39,8 +39,6 @@ class CatalogReplica {
   void SetServingTerm(Term term);
   // Ok if this member serves as the leader, as far as it knows.
   Status CheckLeadership() const;
-  // Since when CheckLeadership has succeeded, if it does.
-  TimePoint serving_start_time() const { return serving_start_time_; }
   // As CheckLeadership, after a quorum round: state() is then a fresh read.
   Task<Status> ConfirmLeadership();
 
@@ -64,7 +62,6 @@ class CatalogReplica {
   CatalogOptions options_;
   RaftGroup* group_ = nullptr;
   Term serving_term_;
-  TimePoint serving_start_time_;
   std::shared_ptr<LeaseAuthority> leases_;  // Of `serving_term_`.
   // Shared with the state machine, which the Raft host keeps for longer than this object lives.
   std::shared_ptr<WaitQueue> changed_ = std::make_shared<WaitQueue>();

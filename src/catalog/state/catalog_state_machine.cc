@@ -11,7 +11,25 @@ namespace {
 constexpr std::string_view kStateKey = "state";
 constexpr char kFormatVersion = 1;
 constexpr size_t kMaxOutcomes = 4096;
+constexpr size_t kMaxSubjects = 1024;
 constexpr size_t kMaxRecentChanges = 64;
+
+// What `command` could undo another command about (request_id.h). Empty if it only adds something. The result is part
+// of an entry's meaning, so it must not change for a released command.
+template <typename Command>
+std::string GetSubject(const Command& command) {
+  if constexpr (requires { command.grant; }) {
+    return fmt::format("client {}", command.grant.client_name);
+  } else if constexpr (requires { command.client_name; }) {
+    return fmt::format("client {}", command.client_name);
+  } else if constexpr (requires { command.channel; }) {
+    return fmt::format("channel {}", command.channel);
+  } else if constexpr (requires { command.name; }) {
+    return fmt::format("the volume or node {}", command.name);
+  } else {
+    return {};
+  }
+}
 
 template <typename Command>
 void ApplyOnce(ApplyContext& context, const Command& command) {
@@ -20,6 +38,11 @@ void ApplyOnce(ApplyContext& context, const Command& command) {
     if (!recorded.ok() || *recorded != nullptr) {
       context.outcome = recorded.ok() ? **recorded : Outcome{recorded.status()};
       return;
+    }
+    if (const std::string subject = GetSubject(command);
+        !subject.empty() && context.state.topology.HasFeatureVersion(kFeatureVersion5)) {
+      context.outcome.status = context.state.requests.AdvanceRevision(subject, command.request_id, kMaxSubjects);
+      if (!context.outcome.status.ok()) return;
     }
     context.outcome.status = ApplyCommand(context, command);
     context.RecordOutcome(command.request_id, context.outcome);

@@ -32,12 +32,9 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
   if (leader != request.leader) co_return MakeRedirectError(leader);
   ++context_.runtime.metrics().GetValue("meta_relayed_calls_total");
   const RelayedRequest relayed{request.group, peer, request.method_id, request.request.Flatten()};
-  EncodedRequest encoded = context_.rpc_client.EncodeRequest(relayed);
-  encoded.has_strict_deadline = request.has_strict_deadline;
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList response,
-                            co_await RpcClient::DecodeResponse<BufferList>(context_.rpc_client.CallEncoded(
-                                AddRouteKey(leader, request.group.value()), std::move(encoded), request.timeout,
-                                GroupClient::kSilenceTimeout)));
+                            co_await context_.rpc_client.Call(AddRouteKey(leader, request.group.value()), relayed,
+                                                              request.timeout, GroupClient::kSilenceTimeout));
   co_return response.Flatten();
 }
 
@@ -46,7 +43,6 @@ Task<Result<BufferList>> CallRelay::HandleRelayed(const PeerIdentity& peer, Rela
   PeerIdentity caller = std::move(request.caller);
   // A relay of Rowan 0.4 does not know the field.
   caller.uses_wire_version_4 |= peer.uses_wire_version_4;
-  if (caller.max_request_age) *caller.max_request_age += peer.max_request_age.value_or(Duration::zero());
   co_return co_await context_.rpc_server.DispatchAs(caller, request.method_id, std::move(request.request));
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/clock_poll.h"
 #include "lease/lease_keys.h"
 #include "meta/shard/request_log.h"
+#include "rpc/schema/revision.h"
 
 namespace rowan {
 namespace {
@@ -138,18 +139,6 @@ bool EndsAllReadLeases(const Request& request) {
   return std::is_same_v<Request, ResizeShardVolumeRequest> || std::is_same_v<Request, DeleteShardVolumeRequest>;
 }
 
-// For RequestOrder: a node's fence, a snapshot, or else the settings of a volume.
-template <typename Request>
-std::string GetSubject(const Request& request) {
-  if constexpr (requires { request.node; }) {
-    return fmt::format("node {}", request.node);
-  } else if constexpr (requires { request.name; }) {
-    return fmt::format("snapshot {:?} of volume {}", request.name, request.volume);
-  } else {
-    return fmt::format("volume {}", request.volume);
-  }
-}
-
 Task<Result<GarbageReport>> CompactAndCollect(Runtime& runtime, CollectGarbageRequest request,
                                               ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
                                               GarbageCollector& collector) {
@@ -255,6 +244,11 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleSpaceQuery<ScanUserUsageRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ListUserQuotasRequest>);
   server.Register(this, &ShardService::HandleListAuditRecords);
+  server.Register<GetShardRevisionRequest>(
+      [this](const PeerIdentity&, GetShardRevisionRequest request) -> Task<Result<uint64_t>> {
+        ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+        co_return shard_.state().queries().GetRevision(request.volume);
+      });
   ServeClockPolls(context_);
   tasks_.Spawn(FollowLeadership());
 }
@@ -268,7 +262,6 @@ Task<> ShardService::FollowLeadership() {
   for (Term term;; co_await group.leadership_changed().Wait()) {
     if (std::exchange(term, group.GetLeaderTerm()) == group.GetLeaderTerm()) continue;
     leadership_ = nullptr;
-    request_order_.SetElectionTime(context_.runtime.Now());
     if (term) leadership_ = std::make_unique<Leadership>(context_, shard_, payload_, options_);
     context_.cluster.RequestHeartbeat();
   }
@@ -336,15 +329,12 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
     if (!request.request_id && !is_ordered) {
       co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
     }
-    if (request.request_id && !shard_.state().queries().HasOutcome(request.request_id)) {
-      ROWAN_CO_RETURN_IF_ERROR(
-          request_order_.Admit(GetSubject(request), request.request_id, context_.runtime.Now(), peer.max_request_age));
-    }
   }
   const std::string caller = GetLoggedCaller(peer, request);
   if (caller.empty()) co_return co_await ProposeRequest<Request, Command>(std::move(request));
   const std::string peer_name = peer.name;
   auto response = co_await ProposeRequest<Request, Command>(request);
+  if (response.status().cause == ErrorCause::kRevisionChanged) co_return response;
   co_await LogRequest(context_.cluster, caller, peer_name, std::move(request), response.status());
   co_return response;
 }

@@ -13,7 +13,6 @@
 #include "meta/shard/volume_name_service.h"
 #include "meta/snapshots/backup_worker.h"
 #include "meta/snapshots/volume_drains.h"
-#include "rpc/request_order.h"
 
 namespace rowan {
 
@@ -100,7 +99,6 @@ class ShardService {
   Task<Result<bool>> HandleReclaimSpace(const PeerIdentity& peer, ReclaimSpaceRequest request);
 
   NodeContext context_;
-  RequestOrder request_order_;
   ShardOptions options_;
   PayloadClient payload_;
   Shard shard_;

@@ -22,7 +22,7 @@ struct RelayRequest {
   Duration timeout{};
 
   static constexpr size_t kBaseFieldCount = 5;
-  bool has_strict_deadline = false;  // As in EncodedRequest.
+  bool unused_flag = false;  // Release 0.4 sets it, so a later field must not take its position.
 };
 
 // Runs `request` with the rights of `caller`. Only a meta server of the receiver's cell may send it.

@@ -20,8 +20,22 @@ namespace {
 
 constexpr size_t kMaxRequestOutcomes = 1024;
 constexpr size_t kMaxVolumeRequestOutcomes = 256;
+constexpr size_t kMaxSubjects = 256;
 
 using RequestOutcomes = RequestHistory<std::string>;
+
+// What `command` could undo another command about (request_id.h). The result is part of an entry's meaning, so it must
+// not change for a released command.
+template <typename Command>
+std::string GetSubject(const Command& command) {
+  if constexpr (requires { command.node; }) {
+    return fmt::format("node {}", command.node);
+  } else if constexpr (requires { command.name; } && !std::is_same_v<Command, RevertVolumeCommand>) {
+    return fmt::format("snapshot {}", command.name);
+  } else {
+    return "the volume";
+  }
+}
 
 class CommandExecutor {
  public:
@@ -110,6 +124,11 @@ Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
       if (recorded != nullptr) {
         ROWAN_ASSIGN_OR_RETURN(Outcome outcome, Decode<Outcome>(*recorded));
         return outcome;
+      }
+      // Without `key`, a command about a volume is refused because the volume is not here.
+      if (feature_version_ >= kFeatureVersion5 && (key || !requires { operation.volume; })) {
+        RequestOutcomes& history = key ? volume_requests : shard_.header.requests;
+        ROWAN_RETURN_IF_ERROR(history.AdvanceRevision(GetSubject(operation), operation.request_id, kMaxSubjects));
       }
       Outcome outcome = Execute(operation);
       // The sender repeats the request until a moving volume has arrived. Release 0.1 records that refusal too, and

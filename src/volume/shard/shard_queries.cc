@@ -197,4 +197,12 @@ DrainEffect ShardQueries::GetDrainEffect(const Mutation& mutation) {
 
 bool ShardQueries::HasOutcome(RequestId id) { return shard_.header.requests.outcomes.contains(id); }
 
+Result<uint64_t> ShardQueries::GetRevision(VolumeId volume) {
+  if (!volume) return shard_.header.requests.revision;
+  ROWAN_RETURN_IF_ERROR(shard_.FindVolume(volume));
+  const auto requests =
+      LoadStored<RequestHistory<std::string>>(shard_.store, MakeVolumeKey(volume, VolumeTable::kRequests));
+  return requests ? requests->revision : 0;
+}
+
 }  // namespace rowan::volume

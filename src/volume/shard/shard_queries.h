@@ -86,6 +86,8 @@ class ShardQueries {
   DrainEffect GetDrainEffect(const Mutation& mutation);
   // Whether a command with `id` has applied, so that another only gets the recorded outcome.
   bool HasOutcome(RequestId id);
+  // As in GetShardRevisionRequest.
+  Result<uint64_t> GetRevision(VolumeId volume);
 
  private:
   LiveShard& shard_;
