@@ -27,6 +27,12 @@ Result<ClientConfig> LoadAdminConfig(const ConnectionOptions& options) {
 }
 
 Result<std::unique_ptr<AdminClient>> AdminClient::Open(const ConnectionOptions& options) {
+  ROWAN_ASSIGN_OR_RETURN(auto admin, OpenAnyVersion(options));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kMinFeatureVersion, "this command"));
+  return admin;
+}
+
+Result<std::unique_ptr<AdminClient>> AdminClient::OpenAnyVersion(const ConnectionOptions& options) {
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadAdminConfig(options));
   ROWAN_ASSIGN_OR_RETURN(auto admin, Create(std::move(config)));
   ROWAN_RETURN_IF_ERROR(admin->RefreshTopology());

@@ -23,6 +23,8 @@ class AdminClient {
 
   // Fetches the topology, so it fails within a few seconds if the cluster is down.
   static Result<std::unique_ptr<AdminClient>> Open(const ConnectionOptions& options);
+  // The same, but it also accepts a cluster of Rowan 0.4 whose own upgrade has not been confirmed.
+  static Result<std::unique_ptr<AdminClient>> OpenAnyVersion(const ConnectionOptions& options);
   // Sends nothing yet; topology() is empty until RefreshTopology.
   static Result<std::unique_ptr<AdminClient>> Create(ClientConfig config);
   explicit AdminClient(std::unique_ptr<ClusterConnection> connection);

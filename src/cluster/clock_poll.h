@@ -18,7 +18,7 @@ void ServeClockPolls(NodeContext context);
 // Reads the clocks of this node and of the first other members of `group` that complete a majority.
 Task<Result<ClockRange>> PollClocks(NodeContext context, GroupId group);
 
-// ClockRange::latest, or this node's time if the other members do not answer, as those of release 0.3 never do.
+// ClockRange::latest, or this node's time if the other members do not answer.
 Task<WallTime> GetDeletionTime(NodeContext context, GroupId group);
 
 }  // namespace rowan

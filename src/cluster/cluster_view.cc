@@ -323,6 +323,12 @@ NodeReport ClusterView::State::CreateReport() const {
   report.disk = disk_id;
   report.software_version = ROWAN_VERSION;
   report.max_feature_version = GetMaxFeatureVersion(rpc_client.options().max_wire_version);
+  // A catalog of this version would have raised it.
+  if (is_topology_confirmed && !topology.HasFeatureVersion(kMinFeatureVersion)) {
+    report.AddProblem(
+        Severity::kDegraded,
+        CheckFeatureVersion(topology.feature_version, kMinFeatureVersion, "its version " ROWAN_VERSION).message);
+  }
   for (const std::string& error : rpc_client.ListIdentityErrors()) {
     report.AddProblem(Severity::kDegraded, error + "; correct the DNS record, the port forward or the certificate");
   }

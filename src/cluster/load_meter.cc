@@ -4,10 +4,7 @@ namespace rowan {
 namespace {
 
 bool IsServiceFailure(ErrorCode code) {
-  // A host of 0.2 gets kStaleEpoch in place of kUploadMissing.
-  if (code == ErrorCode::kRecallNeeded || code == ErrorCode::kUploadMissing || code == ErrorCode::kStaleEpoch) {
-    return false;
-  }
+  if (code == ErrorCode::kRecallNeeded || code == ErrorCode::kUploadMissing) return false;
   return IsRetryable(code) || code == ErrorCode::kCorrupt || code == ErrorCode::kIoError || code == ErrorCode::kNoSpace;
 }
 

@@ -94,7 +94,6 @@ Task<> NodeChecker::ProbeLink(NodeInfo node, NodeCheck& check) {
     std::ignore = co_await context_.rpc_client.Call(node.address, ProbeRequest{},
                                                     (kNodeCheckDuration - kRetryDelay) / kAttemptCount);
     if (context_.rpc_client.GetLastReceiveTime(node.address) < start_time) continue;
-    if (context_.cluster.topology().feature_version < kFeatureVersion3) co_return;
     const Duration time = co_await MeasureShortestRoundTrip(node.address, start_time + kNodeCheckDuration);
     if (time < kNodeCheckDuration) check.round_trip_times[node.id] = time;
     if (co_await HasPacketLoss(node.address, start_time + kNodeCheckDuration)) check.lossy_nodes.insert(node.id);

@@ -61,7 +61,6 @@ struct GatewayServer::State {
     if (cluster.HasCatalogContact(kVolumeNameTimeout)) co_return volume;
     // It also tells a mount that `is_root_squashed` may come from an old grant.
     volume.is_name_uncacheable = true;
-    if (!cluster.topology().HasFeatureVersion(kFeatureVersion4)) co_return volume;
     const Result<LogIndex> deletion_index =
         co_await cluster.GetGroupClient(volume.group)
             .Call(GetVolumeDeletionIndexRequest{volume.group, volume.id}, kShardTimeout);

@@ -234,9 +234,7 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
       co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation), /*accepts_mirror_grant=*/is_write));
   mutation.needs_mirror_round = is_write && route.may_mirror;
   mutation.principal = GetPrincipal(peer);
-  const bool is_audited =
-      IsAudited(mutation.operation) && context_.cluster.topology().HasFeatureVersion(kFeatureVersion3);
-  mutation.client_name = is_audited ? std::string_view(peer.name) : std::string_view();
+  mutation.client_name = IsAudited(mutation.operation) ? std::string_view(peer.name) : std::string_view();
   if (route.is_root_squashed && mutation.privilege != Privilege::kNobody) {
     mutation.privilege = Privilege::kAnyUserButRoot;
   }

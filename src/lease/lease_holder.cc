@@ -12,7 +12,7 @@ constexpr size_t kMaxReturnedKeyCount = 64 * 1024;
 std::atomic<uint64_t> last_serial = 0;
 
 // An earlier revocation may wait for a change that waits for this one, as when a watcher's refresh writes a dirty page.
-// So one that completes before its turn is also acknowledged by itself, which a grantor of release 0.3 ignores.
+// So one that completes before its turn is also acknowledged by itself.
 Task<> AcknowledgeEarly(const LeaseHolder::Sender& sender, LeaseSync acknowledgement, Task<> revocation,
                         Future<Empty> completed) {
   co_await revocation;

@@ -112,15 +112,7 @@ Task<Status> MapStore::YieldAndCheckpoint() {
 
 bool MapStore::IsVerified() { return store_.Get(kVerifiedKey).has_value(); }
 
-void MapStore::MarkVerified() {
-  store_.Put(kVerifiedKey, unverified_answer_time_ ? EncodeToString(*unverified_answer_time_) : "");
-}
-
-std::optional<WallTime> MapStore::LoadUnverifiedAnswerTime() {
-  const auto value = store_.Get(kVerifiedKey);
-  if (!value || value->empty()) return std::nullopt;
-  return DecodeValue<WallTime>(value);
-}
+void MapStore::MarkVerified() { store_.Put(kVerifiedKey, ""); }
 
 void MapStore::IndexViews() {
   channels_by_view_.clear();

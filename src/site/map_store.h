@@ -56,9 +56,6 @@ class MapStore {
   // See MapVerifier.
   bool IsVerified();
   void MarkVerified();
-  // MarkVerified stores `time`, that of the site's last answer from unverified maps, for a later process.
-  void SetUnverifiedAnswerTime(WallTime time) { unverified_answer_time_ = time; }
-  std::optional<WallTime> LoadUnverifiedAnswerTime();
   uint64_t replica_id() const { return replica_id_; }
   uint64_t payload_index_id() const { return header_.payload_index_id; }
 
@@ -121,7 +118,6 @@ class MapStore {
   WriteBehindStore store_;
   std::unique_ptr<SnapshotReplica> replica_;
   const uint64_t replica_id_ = runtime_.GetRandom() | 1;
-  std::optional<WallTime> unverified_answer_time_;
   Header header_;
   std::map<ReleaseKey, Release> staged_releases_;
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;

@@ -66,7 +66,7 @@ MapVerifier::MapVerifier(StagingContext& context) : context_(context), is_verifi
 }
 
 Status MapVerifier::CheckIsVerified() const {
-  if (is_verified_ || !context_.node.cluster.topology().HasFeatureVersion(kFeatureVersion4)) return {};
+  if (is_verified_) return {};
   return MakeError(ErrorCode::kUnavailable, "it has yet to compare its maps with the shards'");
 }
 
@@ -89,8 +89,6 @@ Status MapVerifier::CheckAnswer(const ViewQuery& query, const Result<Answer>& an
 }
 
 Task<> MapVerifier::CompareAllMaps() {
-  ClusterView& cluster = context_.node.cluster;
-  while (!cluster.topology().HasFeatureVersion(kFeatureVersion4)) co_await cluster.topology_changed().Wait();
   SnapshotReplica& replica = context_.maps.replica();
   std::set<View> equal_views;
   // A map that is staged meanwhile may rest on a damaged one, so it ends only with a pass that finds nothing to do.

@@ -1,7 +1,7 @@
 // Finds damage in a site's maps, and then has them staged again.
 //
-// Releases 0.2 and 0.3 could stage a map without some of its records. So from feature version 4 on, a site compares
-// each map that it has with the shard's, once, and is no source for its peers until then. It also scrubs the store.
+// Rowan 0.2 and 0.3 could stage a map without some of its records. So a site compares each map that it has with the
+// shard's, once, and serves nobody until then. It also scrubs the store.
 //
 // A map cannot be staged again while the shard's is damaged too. Its damaged inodes then give an error, as do those of
 // the later maps that rest on it.
@@ -18,11 +18,10 @@ class MapVerifier {
  public:
   explicit MapVerifier(StagingContext& context);
 
-  // kUnavailable while peers must not copy these maps.
+  // kUnavailable while neither hosts nor peers may read these maps.
   Status CheckIsVerified() const;
   // kIoError if `answer` may lack a record.
   Status CheckAnswer(const ViewQuery& query, const Result<Answer>& answer) const;
-  bool is_verified() const { return is_verified_; }
 
  private:
   Task<> CompareAllMaps();

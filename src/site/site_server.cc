@@ -90,16 +90,13 @@ struct SiteServer::State {
                           context.cluster.self().name);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(auto members, cache_groups.JoinGroup(peer, request, context.runtime.Now()));
-    if (storage.GetMaps().ok() && storage.AreMapsVerified()) uses_verified_signer = true;
-    const ProofSigner& signer = uses_verified_signer ? shared.verified_signer : shared.unverified_signer;
-    co_return CacheGroupAssignment{std::move(members), signer.public_key(), cache_groups.CountMembers(),
+    co_return CacheGroupAssignment{std::move(members), shared.signer.public_key(), cache_groups.CountMembers(),
                                    context.cluster.topology().revoked_certificate_serials.size()};
   }
 
   Task<Result<MapVerificationStatus>> HandleAreMapsVerified(const PeerIdentity&, AreMapsVerifiedRequest) {
     ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
-    if (storage.AreMapsVerified()) uses_verified_signer = true;
-    co_return MapVerificationStatus{storage.AreMapsVerified(), storage.GetUnverifiedAnswerAge()};
+    co_return MapVerificationStatus{storage.CheckMapsAreVerified().ok()};
   }
 
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity&, SyncClientLeasesRequest request) {
@@ -172,13 +169,8 @@ struct SiteServer::State {
   }};
   SiteStorage storage;
   CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
-  std::atomic<bool> uses_verified_signer = false;
-  const SiteWorker::Shared shared{options,
-                                  spare_capacity,
-                                  storage_receiver.remote(),
-                                  storage.view_change_count(),
-                                  std::make_shared<SharedBlockCache>(options.payload.cache_bytes),
-                                  uses_verified_signer};
+  const SiteWorker::Shared shared{options, spare_capacity, storage_receiver.remote(), storage.view_change_count(),
+                                  std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};
   std::optional<WorkerGroup> workers;
 };
 

@@ -39,14 +39,6 @@ Task<Status> SiteStorage::Start() {
 Task<Status> SiteStorage::OpenMaps() {
   ROWAN_CO_ASSIGN_OR_RETURN(auto maps, co_await MapStore::Open(context_.runtime, options_, payload_->log().index_id()));
   maps->SetViewChangeHandler([this] { ++view_change_count_; });
-  // An earlier process may have answered from these maps: until now if they are not verified.
-  const WallTime now = context_.runtime.GetWallTime();
-  if (!maps->IsVerified() && !maps->staged_releases().empty()) {
-    unverified_answer_time_ = context_.runtime.Now();
-  } else if (const std::optional<WallTime> time = maps->LoadUnverifiedAnswerTime(); time && !unverified_answer_time_) {
-    unverified_answer_time_ = context_.runtime.Now() - std::max(now - *time, Duration());
-  }
-  if (const std::optional<Duration> age = GetUnverifiedAnswerAge()) maps->SetUnverifiedAnswerTime(now - *age);
   staging_ = std::make_unique<Staging>(*this, std::move(maps));
   co_return {};
 }
@@ -77,21 +69,13 @@ Task<Result<std::vector<std::string>>> SiteStorage::FindChannels(View view) {
 
 Result<VersionedAnswer> SiteStorage::AnswerQuery(const ViewQuery& query) {
   ROWAN_ASSIGN_OR_RETURN(MapStore * maps, GetMaps());
+  ROWAN_RETURN_IF_ERROR(CheckMapsAreVerified());
   // The maps may have been replaced since the caller's FindChannels.
   if (maps->FindChannels(query.view) == nullptr) return RefuseUnstagedView(query.view);
   VersionedAnswer answer = maps->replica().AnswerQuery(query);
   ROWAN_RETURN_IF_ERROR(GetMaps());
-  if (!AreMapsVerified()) {
-    unverified_answer_time_ = context_.runtime.Now();
-    maps->SetUnverifiedAnswerTime(context_.runtime.GetWallTime());
-  }
   ROWAN_RETURN_IF_ERROR(staging_->verifier.CheckAnswer(query, answer.answer));
   return answer;
-}
-
-std::optional<Duration> SiteStorage::GetUnverifiedAnswerAge() const {
-  if (!unverified_answer_time_) return std::nullopt;
-  return context_.runtime.Now() - *unverified_answer_time_;
 }
 
 Status SiteStorage::RefuseUnstagedView(const View& view) {
@@ -148,6 +132,9 @@ void SiteStorage::FillNodeReport(NodeReport& report) {
   if (const Status status = CheckMaps(); !status.ok()) {
     report.problems.push_back(fmt::format("cannot read its maps ({}); check its disk", status));
     return;
+  }
+  if (const Status status = CheckMapsAreVerified(); !status.ok()) {
+    report.problems.push_back("serves no host, because " + status.message);
   }
   for (const StagingProgress& progress : staging_->stager.GetProgress()) {
     if (progress.problem.empty()) continue;

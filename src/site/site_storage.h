@@ -28,9 +28,6 @@ class SiteStorage {
   // These three require that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
   Status CheckMapsAreVerified() const { return staging_->verifier.CheckIsVerified(); }
-  bool AreMapsVerified() const { return staging_->verifier.is_verified(); }
-  // As in MapVerificationStatus.
-  std::optional<Duration> GetUnverifiedAnswerAge() const;
   // Notified when a map grows or is complete, and when an object ceases to be pending.
   WaitQueue& transfer_advanced() { return transfer_advanced_; }
 
@@ -57,7 +54,6 @@ class SiteStorage {
   uint64_t& refusal_count_ = context_.runtime.metrics().GetValue("site_unstaged_refusals_total");
   std::atomic<uint64_t> view_change_count_ = 0;
   bool has_presence_changed_ = false;  // Since MonitorMaps last flushed the maps.
-  std::optional<TimePoint> unverified_answer_time_;
   WaitQueue plan_changed_;
   WaitQueue transfer_advanced_;
   std::unique_ptr<SitePayload> payload_;

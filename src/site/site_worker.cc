@@ -114,8 +114,7 @@ Task<Result<ProvenPages>> SiteWorker::HandleReadProvenPages(const PeerIdentity& 
     }
   }
   RecordRead(request.GetMaxReplySize());
-  BlockProver& prover = shared_.uses_verified_signer ? verified_prover_ : unverified_prover_;
-  co_return co_await prover.ReadPages(std::move(request));
+  co_return co_await prover_.ReadPages(std::move(request));
 }
 
 Task<Result<std::vector<std::string>>> SiteWorker::LoadChannels(View view) {

@@ -29,10 +29,7 @@ class SiteWorker final : public Worker, private MapSource {
     Remote<SiteStorage> storage;
     const std::atomic<uint64_t>& view_change_count;  // As in SiteStorage.
     std::shared_ptr<SharedBlockCache> block_cache;
-    // No proof from before the maps are verified may stay valid, so the site then changes to the second key.
-    const std::atomic<bool>& uses_verified_signer;
-    ProofSigner unverified_signer;
-    ProofSigner verified_signer;
+    ProofSigner signer;
   };
 
   // Registers the handlers.
@@ -77,8 +74,7 @@ class SiteWorker final : public Worker, private MapSource {
   ReplicaReader stores_;
   CachedReader payload_;
   FileReader file_reader_;
-  BlockProver unverified_prover_{context_.runtime, shared_.unverified_signer, *this, file_reader_};
-  BlockProver verified_prover_{context_.runtime, shared_.verified_signer, *this, file_reader_};
+  BlockProver prover_{context_.runtime, shared_.signer, *this, file_reader_};
   TaskGroup listing_loads_;
 };
 

@@ -88,9 +88,7 @@ Task<Status> CompareAllBuckets(const StoreContext& context, const ComparedPartit
 
 Task<Status> VisitDifferingBuckets(const StoreContext& context, ComparedPartition compared,
                                    BucketHandler handle_bucket) {
-  // Stores of feature version 2 do not serve ListRecentBuckets.
-  if (context.cluster.topology().HasFeatureVersion(kFeatureVersion3) &&
-      context.log.GetPartitionDigest(compared.local_partition).object_count > 0) {
+  if (context.log.GetPartitionDigest(compared.local_partition).object_count > 0) {
     ROWAN_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await CompareRecentBuckets(context, compared, handle_bucket));
     if (is_complete) co_return Status();
   }

@@ -58,14 +58,12 @@ Task<Result<TreeInode::Pointer>> WalkPath(VolumeTree& volume, PathComponents com
 Task<Status> RunMarkedImport(VolumeClient& client, std::string local_path, std::vector<ExcludePattern> exclude_patterns,
                              std::string path, Task<Status> copy) {
   MarkImport mark{path};
-  if (client.feature_version() >= kFeatureVersion4) {
-    std::error_code error;
-    mark.source_path = std::filesystem::canonical(local_path, error);
-    if (error) mark.source_path = std::filesystem::absolute(local_path, error);  // A dangling symlink.
-    // An import of another subset is no repetition.
-    for (const auto& [glob, is_anchored, requires_directory] : exclude_patterns) {
-      mark.source_path += fmt::format("{}{:d}{:d}{}", '\0', is_anchored, requires_directory, glob);
-    }
+  std::error_code error;
+  mark.source_path = std::filesystem::canonical(local_path, error);
+  if (error) mark.source_path = std::filesystem::absolute(local_path, error);  // A dangling symlink.
+  // An import of another subset is no repetition.
+  for (const auto& [glob, is_anchored, requires_directory] : exclude_patterns) {
+    mark.source_path += fmt::format("{}{:d}{:d}{}", '\0', is_anchored, requires_directory, glob);
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await client.Mutate(mark));
   if (const Status status = co_await copy; status.code == ErrorCode::kReadOnly) {
@@ -159,11 +157,7 @@ class UnfinishedFileFinder {
         other_marks_.emplace(mark.inode, mark);
       }
     }
-    if (page.files.size() < kMaxSnapshotMarks) co_return Status();
-    queries_each_file_ = volume_.client.feature_version() >= kFeatureVersion4;
-    if (!queries_each_file_) {
-      descriptions_.push_back(fmt::format("possibly other files, because a version lists only {}", kMaxSnapshotMarks));
-    }
+    queries_each_file_ = page.files.size() >= kMaxSnapshotMarks;
     co_return Status();
   }
 

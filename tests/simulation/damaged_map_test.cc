@@ -1,9 +1,7 @@
 // Replicas and sites that an earlier release has left without some records, through the upgrade.
 #include <gtest/gtest-spi.h>
 
-#include "client/release/verification_watcher.h"
 #include "meta/checks/replica_comparer.h"
-#include "rpc/schema/cache_group.h"
 #include "rpc/schema/upgrade.h"
 #include "rpc/schema/volume_move.h"
 #include "simulation/scenario.h"
@@ -86,8 +84,6 @@ class DamagedMapTest : public ScenarioTest {
   void ExpectFileAtFirstSite(ReleaseNumber release) {
     EXPECT_THAT(ReadReleasedFile(AddHostOfFirstSite(), release, file_), IsOkAndHolds(1));
   }
-
-  void ExpectDiscardAfterFailedPolls(const std::function<void()>& after_comparison);
 
   SimulatedClient* client_ = nullptr;
   InodeId file_;
@@ -198,59 +194,6 @@ TEST_F(DamagedMapTest, GatewayRefusesADamagedSparseFileIfEveryReplicaIsDamaged) 
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(write_id, testing::Not(IsOkAndHolds(0))), "write_id");
 }
 
-void DamagedMapTest::ExpectDiscardAfterFailedPolls(const std::function<void()>& after_comparison) {
-  StartWithFile(kFeatureVersion3, /*site_count=*/1);
-  const ReleaseNumber release = *cluster_->Publish(kVolumeName);
-  // The comparison waits for this replica, which must stop between the upgrade's commit and its later reply.
-  const std::string stopped_node = cluster_->ListNodes(NodeKind::kMeta).back();
-  const auto upgrade = [&]() -> Task<> {
-    std::ignore = co_await cluster_->CallCatalog(UpgradeClusterRequest{kFeatureVersion4});
-  };
-  TaskGroup upgrades;
-  upgrades.Spawn(upgrade());
-  cluster_->RunFor(20ms);
-  GetHost(stopped_node).CutPower();
-  cluster_->RunFor(5s);
-  size_t discard_count = 0;
-  TaskGroup watchers;
-  const auto start_watcher = [&](SimulatedClient& host) {
-    watchers.Spawn(WatchMapVerification(host.pool(), /*has_earlier_content=*/false, [&]() -> Task<Status> {
-      ++discard_count;
-      co_return Status();
-    }));
-  };
-  SimulatedClient& host = AddHostOfFirstSite();
-  ASSERT_EQ(host.pool().feature_version(), kFeatureVersion4);
-  SetLinksBlocked("client-1", NodeKind::kSite, true);
-  start_watcher(host);
-  ExpectFileAtFirstSite(release);  // Stands for a read of `host` between two of its polls.
-  cluster_->StartNode(stopped_node);
-  cluster_->RunFor(1min);
-  after_comparison();
-  SetLinksBlocked("client-1", NodeKind::kSite, false);
-  cluster_->RunFor(30s);
-  EXPECT_EQ(discard_count, 1);
-  start_watcher(AddHostOfFirstSite());
-  cluster_->RunFor(30s);
-  EXPECT_EQ(discard_count, 1);
-}
-
-TEST_F(DamagedMapTest, HostDiscardsItsCachesIfAllItsPollsHaveFailedDuringTheComparison) {
-  ExpectDiscardAfterFailedPolls([] {});
-}
-
-TEST_F(DamagedMapTest, HostDiscardsItsCachesIfItsSiteRestartsBeforeItsFirstSuccessfulPoll) {
-  ExpectDiscardAfterFailedPolls([&] { CutPowerAndRestart({"site-0"}); });
-}
-
-TEST_F(DamagedMapTest, HostDiscardsItsCachesIfItsSiteRestartsWithVerifiedMaps) {
-  ExpectDiscardAfterFailedPolls([&] {
-    // Staging flushes the result of the comparison.
-    ASSERT_THAT(cluster_->Publish(kVolumeName), IsOk());
-    CutPowerAndRestart({"site-0"});
-  });
-}
-
 TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {
   StartWithFile(kFeatureVersion3);
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
@@ -309,19 +252,6 @@ TEST_F(DamagedMapTest, SiteStagesADamagedMapAgainAfterTheUpgrade) {
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-0"), 1);
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-1"), 0);
   ExpectFileAtFirstSite(release);
-}
-
-TEST_F(DamagedMapTest, SiteChangesTheKeyOfItsProofsOnceItsMapsAreVerified) {
-  StartWithFile(kFeatureVersion3, /*site_count=*/1);
-  ASSERT_THAT(cluster_->Publish(kVolumeName), IsOk());
-  SimulatedClient& host = AddClient({.preferred_server = "site-0", .allows_failover = false});
-  ASSERT_THAT(Run(host.OpenChannel(kVolumeName)), IsOk());
-  const JoinCacheGroupRequest request{kVolumeName, "host:7900"};
-  const std::string unverified_key = Run(host.pool().Call(request))->public_key;
-  EXPECT_EQ(Run(host.pool().Call(request))->public_key, unverified_key);
-  Upgrade();
-  cluster_->RunFor(30s);
-  EXPECT_NE(Run(host.pool().Call(request))->public_key, unverified_key);
 }
 
 TEST(ReplicaRankingTest, PrefersFewerDefectsThenTheMajorityThenMoreRecords) {

@@ -83,12 +83,9 @@ class Resync {
       history.target_version = snapshot.version;
       history.time = snapshot.creation_time;
       // The source has a release's snapshot under another name, and the target must find that version to copy it.
-      // Before feature version 4 it would delete the snapshot as unlisted. Other hidden names can be equal only by
-      // chance.
-      const bool is_common = IsHiddenSnapshotName(snapshot.name)
-                                 ? snapshot.name.starts_with(kReleaseSnapshotPrefix) &&
-                                       link_.target.groups.topology().HasFeatureVersion(kFeatureVersion4)
-                                 : source_versions[snapshot.name] == copy->second;
+      // Other hidden names can be equal only by chance.
+      const bool is_common = IsHiddenSnapshotName(snapshot.name) ? snapshot.name.starts_with(kReleaseSnapshotPrefix)
+                                                                 : source_versions[snapshot.name] == copy->second;
       if (is_common) {
         history.snapshots[snapshot.name] = copy->second;
       }

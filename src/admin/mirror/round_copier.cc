@@ -197,7 +197,7 @@ class RoundCopier {
 
   // Lets the round go on without `lost`, if `error` proves a loss and the mirror can record it.
   Task<bool> OmitLostData(FileRange lost, Status error) {
-    if (!IsDataLost(error) || ReadsLaterVersion() || writer_.feature_version() < kFeatureVersion4) co_return false;
+    if (!IsDataLost(error) || ReadsLaterVersion()) co_return false;
     const Status status = co_await SendStep(MarkLostData{lost.inode, lost.range.offset});
     if (status.ok()) {
       lost_offsets_[lost.inode] = lost.range.offset;
@@ -216,8 +216,7 @@ class RoundCopier {
   // Copies the `sparse_ranges` of `page` from `position` on. Each checkpoint takes `copies`, and leaves a new group.
   Task<Status> StartSparseCopies(const MirrorPage& page, std::string page_cursor, PagePosition position,
                                  std::unique_ptr<TaskGroup>& copies, TaskGroup* checkpoints) {
-    // The command of an earlier release could not resume from within a page.
-    const bool saves_positions = checkpoints != nullptr && writer_.feature_version() >= kFeatureVersion4;
+    const bool saves_positions = checkpoints != nullptr;
     uint64_t unsaved_bytes = 0;
     for (; position.range_index < page.sparse_ranges.size(); ++position.range_index, position.offset = 0) {
       const auto [inode, range] = page.sparse_ranges[position.range_index];

@@ -24,22 +24,15 @@ std::string GetMirroredName(const SnapshotInfo& snapshot) {
   return parts.size() == 1 ? snapshot.name : MakeMirroredReleaseName(parts[1], snapshot.version);
 }
 
-struct SourceCatalog {
-  FeatureVersion feature_version;
-  std::vector<std::string> recovery_commands;
-};
-
-Task<Result<SourceCatalog>> ReadCatalog(ClusterAccess& cluster, VolumeInfo volume) {
+Task<Result<std::vector<std::string>>> ReadCatalog(ClusterAccess& cluster, VolumeInfo volume) {
   if (cluster.is_client) {
-    ROWAN_CO_ASSIGN_OR_RETURN(auto commands, co_await cluster.gateways.Call(ListRecoveryCommandsRequest{volume.id}));
-    // No earlier feature version has mirror grants.
-    co_return SourceCatalog{kFeatureVersion3, std::move(commands)};
+    co_return co_await cluster.gateways.Call(ListRecoveryCommandsRequest{volume.id});
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await cluster.groups.RefreshTopology());
   ROWAN_CO_ASSIGN_OR_RETURN(const auto channels,
                             co_await cluster.groups.CallGroup(kCatalogGroup, ListChannelsRequest()));
   const Topology& topology = cluster.groups.topology();
-  co_return SourceCatalog{topology.feature_version, ListRecoveryCommands(volume, topology.grants, channels)};
+  co_return ListRecoveryCommands(volume, topology.grants, channels);
 }
 
 class MirrorUpdate {
@@ -95,9 +88,8 @@ class MirrorUpdate {
     ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));
     const CommandOrigin origin{link_.source_id, link_.runtime().GetWallTime()};
     const auto read_catalog = [volume = source_](ClusterAccess& cluster) { return ReadCatalog(cluster, volume); };
-    ROWAN_CO_ASSIGN_OR_RETURN(const SourceCatalog catalog, co_await link_.source.Call(link_.runtime(), read_catalog));
-    recovery_commands_ = catalog.recovery_commands;
-    for (std::optional<uint32_t> user_id = 0; user_id && catalog.feature_version >= kFeatureVersion3;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(recovery_commands_, co_await link_.source.Call(link_.runtime(), read_catalog));
+    for (std::optional<uint32_t> user_id = 0; user_id;) {
       ROWAN_CO_ASSIGN_OR_RETURN(const UserQuotaPage page,
                                 co_await link_.CallSource(ListUserQuotasRequest{source_.group, source_.id, *user_id}));
       AddUserQuotaCommands(source_, page, recovery_commands_);
@@ -171,11 +163,6 @@ class MirrorUpdate {
     // A repair may have succeeded meanwhile.
     if (!IsDataLost((co_await link_.ReadSourceIfLinked({source_.id, data_version}, lost.inode, lost.range)).status())) {
       co_return failure;
-    }
-    if (!link_.target.is_client && !link_.target.groups.topology().HasFeatureVersion(kFeatureVersion3)) {
-      co_return MakeError(failure.code,
-                          "{}; to go on without version {}, the target cluster needs `rowan cluster upgrade`", failure,
-                          data_version);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateMirrorSnapshot(link_, source_, Version()));
     status_.round_min_finish_version = live.version;
@@ -318,11 +305,9 @@ class MirrorUpdate {
     if (is_last) {
       step.recovery_commands = recovery_commands_;
     }
-    if (writer_->feature_version() >= kFeatureVersion4) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
-                                co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
-      step.last_inode = status.last_inode;
-    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                              co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
+    step.last_inode = status.last_inode;
     co_return step;
   }
 

@@ -119,9 +119,7 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
   if (hold_status.ok()) snapshots = co_await cut.TakeSnapshots();
   co_await cut.EndDrains();
   if (snapshots.ok()) {
-    const bool has_history = replica_.state().topology.HasFeatureVersion(kFeatureVersion4);
-    co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots),
-                                   has_history ? replica_.group().GetLeaderTerm() : Term()};
+    co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots), replica_.group().GetLeaderTerm()};
   }
   const Status status = hold_status.ok() ? snapshots.status() : hold_status;
   if (hold_status.code == ErrorCode::kInterrupted ||

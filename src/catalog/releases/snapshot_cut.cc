@@ -79,7 +79,6 @@ Task<Status> SnapshotCut::DrainVolume(const SnapshotSource& source, Duration dur
 }
 
 Task<Status> SnapshotCut::DrainVolumes(bool is_last) {
-  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion3)) co_return Status();
   SourceResults results;
   const Status status = co_await CallLiveVolumes(
       [this, is_last](const SnapshotSource& source) { return DrainVolume(source, kMaxDrainRenewal, is_last); },

@@ -62,7 +62,6 @@ Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, R
   std::optional<WallTime> time;
   if constexpr (std::is_same_v<Request, DeleteVolumeRequest>) {
     time = co_await GetDeletionTime(replica_.context(), kCatalogGroup);
-    if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion4)) request.volume = VolumeId();
   }
   const LogIndex topology_version = replica_.state().topology.version;
   const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name, time);
@@ -122,12 +121,12 @@ Task<Result<Empty>> AdminHandlers::HandleNodeStateChange(const PeerIdentity& pee
 }
 
 // Records the id, so that no delayed duplicate can succeed after this refusal; and if this is itself a duplicate of an
-// accepted request, it returns that success. Before feature version 4 it uses a request without a channel or a name,
-// which fails when it applies, but gives a retry the wrong reason.
+// accepted request, it returns that success. For a retryable refusal it uses a request without a channel or a name,
+// which fails when it applies.
 template <typename Request>
 Task<Result<Empty>> AdminHandlers::RecordRefusal(const PeerIdentity& peer, Request request, Status refusal) {
   CatalogCommand command = MakeCommand(Request{request.request_id});
-  if (replica_.state().topology.HasFeatureVersion(kFeatureVersion4) && !IsRetryable(refusal.code)) {
+  if (!IsRetryable(refusal.code)) {
     command = RecordRefusalCommand{request.request_id, refusal};
   }
   const Result<Outcome> outcome = co_await replica_.Propose(std::move(command), peer.name);

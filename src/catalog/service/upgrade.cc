@@ -17,7 +17,7 @@ Task<Status> CheckNodeSupports(RpcClient& rpc_client, NodeInfo node, FeatureVers
   co_return check.ok() && check->report.max_feature_version >= version ? Status() : Status{ErrorCode::kBusy, node.name};
 }
 
-// Such a node holds no data, and only feature version 4 can remove it. An old one is refused if it ever starts.
+// Such a node holds no data. An old one is refused if it ever starts.
 bool IsDownInUnstartedCell(const Topology& topology, const NodeInfo& node) {
   return node.kind == NodeKind::kMeta && !node.is_live && std::ranges::none_of(topology.groups, [&](const auto& entry) {
            return entry.second.cell == node.cell && entry.second.has_started;

@@ -121,8 +121,7 @@ Result<TopologyChange> MakeInitialTopology(const CatalogOptions& options, uint64
                       std::back_inserter(change.groups));
   }
 
-  change.placement_groups =
-      PlanInitialPlacement(change.nodes, options.placement_group_count, change.feature_version, placement_seed);
+  change.placement_groups = PlanInitialPlacement(change.nodes, options.placement_group_count, placement_seed);
   return change;
 }
 

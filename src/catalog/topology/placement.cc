@@ -265,7 +265,6 @@ class ChangePlanner {
 
   // The data fragment count for new objects. Stores that are merely down do not make it smaller.
   uint32_t ChooseLayout() const {
-    if (!topology_.HasFeatureVersion(kFeatureVersion2)) return 1;
     std::map<std::string, uint64_t> capacity_by_domain;
     bool has_dead_store = false;
     for (const auto& [id, node] : topology_.nodes) {
@@ -332,9 +331,8 @@ class ChangePlanner {
 
 }  // namespace
 
-PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout,
-                                      FeatureVersion feature_version, uint64_t seed) {
-  Topology topology{.feature_version = feature_version};
+PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout, uint64_t seed) {
+  Topology topology;
   for (const NodeInfo& node : nodes) (topology.nodes[node.id] = node).is_live = true;
   return ChangePlanner(topology, {}, {.groups_per_layout = groups_per_layout}, seed).PlanChanges();
 }

@@ -56,8 +56,7 @@ struct PlacementLimits {
 };
 
 // Requires stores in at least 3 failure domains among `nodes`. If they are equally large, the result is balanced.
-PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout,
-                                      FeatureVersion feature_version, uint64_t seed);
+PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout, uint64_t seed);
 
 // Finishes the changes that are complete, then starts repairs, drains and balancing moves, in that order of priority,
 // and adds or closes groups as the stores call for.

@@ -44,14 +44,14 @@ RecordVolumeDeletionRequest MakeRequest(const VolumeRecord& record) {
 
 std::vector<RecordVolumeDeletionRequest> ListDeletionsToRecord(const CatalogState& state, const std::string& name) {
   const VolumeRecord* previous = FindLastDeleted(state, name, /*includes_purging=*/true);
-  if (previous == nullptr || !state.topology.HasFeatureVersion(kFeatureVersion4)) return {};
+  if (previous == nullptr) return {};
   return {MakeRequest(*previous)};
 }
 
 std::vector<RecordVolumeDeletionRequest> ListDeletionsToRecord(const CatalogState& state,
                                                                const RestoreVolumeRequest& request) {
   const VolumeRecord* restored = FindLastDeleted(state, request.name, /*includes_purging=*/false);
-  if (restored == nullptr || !state.topology.HasFeatureVersion(kFeatureVersion4)) return {};
+  if (restored == nullptr) return {};
   const std::string& name = request.new_name.empty() ? request.name : request.new_name;
   std::vector<RecordVolumeDeletionRequest> requests = ListDeletionsToRecord(state, name);
   std::erase_if(requests, [&](const auto& deletion) { return deletion.volume == restored->info.id; });

@@ -201,10 +201,6 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   grant.may_mirror = arguments.may_mirror;
   ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  // An older catalog would skip the field, and store a read grant.
-  if (grant.may_mirror) {
-    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a mirror grant"));
-  }
   ROWAN_RETURN_IF_ERROR(CheckGranteeRole(admin->connection().config, grant.client_name));
   if (grant.may_publish && !arguments.is_forced) {
     ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*admin, grant));

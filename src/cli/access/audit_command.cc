@@ -161,7 +161,6 @@ Status RunAudit(const GlobalOptions& options, const AuditArguments& arguments) {
   if (volume.is_block) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no audit trail", volume.name);
   }
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "the audit trail"));
   ListAuditRecordsRequest request{.group = volume.group, .volume = volume.id, .path = path};
   if (arguments.max_age) request.min_time = admin->runtime().GetWallTime() - *arguments.max_age;
 

@@ -47,10 +47,6 @@ std::string FormatLimits(const RateLimits& limits) {
 }
 
 Status SetLimit(AdminClient& admin, const std::string& key, const RateLimit& limit) {
-  if (SplitKey(key).first != "client") {
-    ROWAN_RETURN_IF_ERROR(
-        CheckFeatureVersion(admin.topology().feature_version, kFeatureVersion3, "a limit of a host or user"));
-  }
   return admin.CallCatalog(SetRateLimitRequest{admin.CreateRequestId(), key, limit}).status();
 }
 

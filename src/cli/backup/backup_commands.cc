@@ -92,10 +92,9 @@ Result<SnapshotState> GetSnapshotState(AdminClient& admin, const std::string& ch
   if (snapshot == snapshots.end()) return SnapshotState::kAbsent;
   ROWAN_ASSIGN_OR_RETURN(BackupStatus status, admin.CallVolume(GetBackupStatusRequest{volume->group, volume->id}));
   const Version source_version = ParseMirroredReleaseVersion(channel, names.second);
-  // For its last version, a promoted mirror lists the snapshot of the promotion. In 0.3, no other mirror lists copies.
+  // For its last version, a promoted mirror lists the snapshot of the promotion.
   const bool is_unlisted =
-      status.mirror && (status.mirror->is_promoted ? status.mirror->source_version == source_version
-                                                   : !admin.topology().HasFeatureVersion(kFeatureVersion4));
+      status.mirror && status.mirror->is_promoted && status.mirror->source_version == source_version;
   if (!is_unlisted && status.copied_versions[source_version] != snapshot->version) return SnapshotState::kAbsent;
   ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
   ViewReader reader(*pool, {volume->id, snapshot->version});
@@ -153,7 +152,6 @@ Result<bool> HasAllSnapshots(AdminClient& admin, const std::string& publish_comm
 Status RunDemote(const GlobalOptions& options, const VolumeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a demotion"));
   const DemoteVolumeRequest request{volume.group, volume.id, admin->CreateRequestId()};
   ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
   ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*admin, volume));

@@ -262,9 +262,6 @@ Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& argume
     return DescribeTargetError(pool.status());
   }
   AdminClient& target = **admin;
-  if (arguments.resyncs) {
-    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(target.topology().feature_version, kFeatureVersion3, "--resync"));
-  }
   MirrorLink link(source->remote(), {target.groups(), **pool, target.IsClient()}, target.connection().config.cluster_id,
                   arguments.rate_limit.bytes);
   link.source_id = source_cluster;

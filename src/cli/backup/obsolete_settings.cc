@@ -167,7 +167,7 @@ Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const V
   std::vector<std::string> commands;
   ROWAN_RETURN_IF_ERROR(AddRevocations(admin, volume, recovery_commands, newer_mirrors, commands));
   ROWAN_RETURN_IF_ERROR(AddChannelRemovals(admin, volume, recovery_commands, commands));
-  if (!volume.is_block && admin.topology().HasFeatureVersion(kFeatureVersion3)) {
+  if (!volume.is_block) {
     ROWAN_RETURN_IF_ERROR(AddQuotaRemovals(admin, volume, recovery_commands, commands));
   }
   return commands;

@@ -65,7 +65,7 @@ void WarnOfCertificateExpiry(AdminClient& admin) {
 }
 
 Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::OpenAnyVersion(options));
   ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
   const FeatureVersion feature_version = admin->topology().feature_version;
   Json json = ConvertToJson(status);

@@ -99,7 +99,6 @@ struct FsckReport {
 
 // Fails with kCorrupt if records of the volume are missing, and adds the affected files to `report.problems`.
 Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report) {
-  if (!admin.topology().HasFeatureVersion(kFeatureVersion4)) return {};
   const CheckVolumeMapRequest request{volume.group, volume.id, admin.runtime().GetRandom() | 1};
   std::optional<MapSummary> summary;
   while (!summary) {

@@ -59,24 +59,7 @@ class GarbageCollection {
   const std::vector<std::string>& problems() const { return problems_; }
 
  private:
-  // A leader of an earlier release purges the deleted snapshots whatever the request says.
-  Task<Status> CheckKeepsSnapshots(GroupId shard) {
-    if (purges_snapshots_ || admin_.topology().HasFeatureVersion(kFeatureVersion4)) co_return {};
-    ROWAN_CO_ASSIGN_OR_RETURN(const auto spaces, co_await admin_.CallGroup(shard, ListVolumeSpaceRequest{shard}));
-    for (const auto& [volume, space] : spaces) {
-      if (space.deleted_snapshot_count == 0) continue;
-      co_return MakeError(ErrorCode::kConflict,
-                          "until `rowan cluster upgrade`, this may purge its deleted snapshots; pass "
-                          "--purge-deleted-snapshots to accept that");
-    }
-    co_return {};
-  }
-
   Task<> CollectShard(GroupId shard) {
-    if (const Status status = co_await CheckKeepsSnapshots(shard); !status.ok()) {
-      problems_.push_back(fmt::format("{}: {}", GetGroupName(shard), status));
-      co_return;
-    }
     CollectGarbageRequest request{shard};
     request.progress = CollectionProgress();
     request.keeps_deleted_snapshots = !purges_snapshots_;

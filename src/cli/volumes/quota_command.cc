@@ -95,7 +95,6 @@ Status RunQuota(const GlobalOptions& options, const QuotaArguments& arguments) {
   if (volume.is_block) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", volume.name);
   }
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a user quota"));
   if (arguments.size || arguments.removes_quota) {
     SetUserQuotaRequest request{volume.group, volume.id, user_id, std::nullopt, admin->CreateRequestId()};
     if (arguments.size) request.quota_bytes = arguments.size->bytes;

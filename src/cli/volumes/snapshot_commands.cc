@@ -131,15 +131,6 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
     return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}{}", snapshots.volume.name, snapshots.name,
                      is_permanent && snapshots.deleted ? "; `rowan snapshot purge` purges the deleted one" : "");
   }
-  if (!is_permanent && snapshots.deleted) {
-    ROWAN_ASSIGN_OR_RETURN(const ServerPool* pool, admin->GetGatewayPool());
-    if (pool->feature_version() < kFeatureVersion4) {
-      return MakeError(ErrorCode::kConflict,
-                       "until `rowan cluster upgrade`, this would purge the earlier deleted snapshot {0}; run `rowan "
-                       "snapshot purge {0}` first",
-                       reference);
-    }
-  }
   if (is_permanent && snapshots.deleted && !arguments.is_forced) {
     return MakeError(ErrorCode::kConflict,
                      "{:?} names both a live and a deleted snapshot; --force purges the live one, and `rowan snapshot "

@@ -261,7 +261,7 @@ Status RunMove(const GlobalOptions& options, const MoveArguments& arguments) {
   }
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo initial, admin->FindVolume(arguments.name));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(MoveVolumeRequest{admin->CreateRequestId(), arguments.name, *target}));
-  if (initial.group == *target && admin->topology().HasFeatureVersion(kFeatureVersion4)) {
+  if (initial.group == *target) {
     ROWAN_RETURN_IF_ERROR(WaitForMoveCancellation(*admin, initial));
   }
   ProgressLine progress;
@@ -273,7 +273,6 @@ Status RunMove(const GlobalOptions& options, const MoveArguments& arguments) {
                   fmt::format("Volume {} is on {}.", volume.name, arguments.shard_name));
       return {};
     }
-    // A catalog of an earlier release does not know this request, and cancels no move.
     if (const Result<GroupId> planned = admin->CallCatalog(GetMoveTargetRequest{arguments.name});
         planned.ok() && *planned == volume.group) {
       progress.Update("");
@@ -310,7 +309,6 @@ Status CheckUnmounted(AdminClient& admin, const VolumeInfo& volume) {
 
 // A volume whose shard is down keeps its name without ever becoming usable. Returns false if `name` has none.
 Result<bool> CancelCreation(AdminClient& admin, const std::string& name) {
-  if (!admin.topology().HasFeatureVersion(kFeatureVersion4)) return false;
   ROWAN_ASSIGN_OR_RETURN(const auto volumes, admin.CallCatalog(ListVolumesRequest{.includes_creating = true}));
   const auto volume = std::ranges::find(volumes, name, [](const VolumeOverview& entry) { return entry.info.name; });
   // The list also has a volume whose creation has just finished.

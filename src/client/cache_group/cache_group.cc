@@ -129,11 +129,6 @@ Task<Result<bool>> CacheGroup::RenewMembership() {
   co_return has_changed;
 }
 
-void CacheGroup::ExpireMembership() {
-  membership_ = std::make_shared<Membership>();
-  RequestRenewal();
-}
-
 void CacheGroup::RequestRenewal() {
   is_renewal_due_ = true;
   renewal_due_.NotifyAll();

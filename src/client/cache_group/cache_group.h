@@ -47,8 +47,6 @@ class CacheGroup {
   // Whether both the group and the servers are too busy for guesses.
   bool DeclinesGuesses() const;
   void SetHasGateways(bool has_gateways) { policy_.SetHasGateways(has_gateways); }
-  // Uses no member until the site has been asked again, because it may have replaced its key.
-  void ExpireMembership();
   // Call it after each awaited read from a site or a gateway.
   void RecordServerRead(TimePoint start_time);
 

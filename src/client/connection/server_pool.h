@@ -177,7 +177,7 @@ class ServerPool {
   bool keeps_transfers_on_near_server_ = false;
   std::vector<Endpoint> servers_;
   std::vector<Endpoint> other_servers_ = options_.other_servers;
-  FeatureVersion feature_version_ = kFeatureVersion1;
+  FeatureVersion feature_version_ = kMinFeatureVersion;
   RetainedRecord record_{options_.retained_memory, RecordKind::kServerPool};
   Address preferred_address_;
   Address current_address_;

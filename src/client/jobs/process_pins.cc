@@ -49,11 +49,10 @@ FileDescriptor OpenProcessDirectory(pid_t id) {
 
 bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
 
-ProcessPins::ProcessPins(ServerPool& pool, RetainedMemory* memory, std::string channel_key)
-    : pool_(pool),
-      channel_key_(std::move(channel_key)),
+ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory, std::string channel_key)
+    : channel_key_(std::move(channel_key)),
       known_threads_(LimitBindingCount(kMaxKnownThreadCount)),
-      file_(pool.runtime(), kStatePath, {memory, RecordKind::kPins}) {}
+      file_(runtime, kStatePath, {memory, RecordKind::kPins}) {}
 
 Task<> ProcessPins::Load() {
   const auto saved_pins = co_await file_.Load<std::vector<SavedPin>>();
@@ -87,10 +86,9 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
 }
 
 Task<> ProcessPins::SavePins() {
-  const std::string saved_key = pool_.feature_version() >= kFeatureVersion4 ? channel_key_ : "";
   std::vector<SavedPin> saved_pins;
   for (const auto& [id, pin] : pins_) {
-    saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release, saved_key});
+    saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release, channel_key_});
   }
   co_await file_.Save(saved_pins);
 }

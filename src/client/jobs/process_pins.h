@@ -15,7 +15,6 @@
 #include "base/ids.h"
 #include "base/lru_cache.h"
 #include "base/status.h"
-#include "client/connection/server_pool.h"
 #include "client/state/state_file.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/spin_mutex.h"
@@ -29,7 +28,7 @@ inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
 class ProcessPins {
  public:
   // `channel_key` names the cluster and the channel, without which a release number identifies nothing.
-  ProcessPins(ServerPool& pool, RetainedMemory* memory, std::string channel_key);
+  ProcessPins(Runtime& runtime, RetainedMemory* memory, std::string channel_key);
 
   // Restores the saved pins of this channel whose roots are still running.
   Task<> Load();
@@ -56,7 +55,6 @@ class ProcessPins {
   std::optional<ReleaseNumber> SearchAncestors(pid_t thread_id) const;
   Task<> SavePins();
 
-  const ServerPool& pool_;
   const std::string channel_key_;
   std::map<pid_t, Binding> pins_;
   std::atomic<bool> has_pins_ = false;

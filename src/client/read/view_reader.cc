@@ -192,8 +192,8 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   mutation.requests_leases =
       requests_writer_leases_ && GetProperties(mutation.operation).follow_up_leases == FollowUpLeases::kRequested;
   mutation.accepts_partial_files = mutation.requests_leases;
-  mutation.requests_name_lease = mutation.requests_leases && pool_.feature_version() >= kFeatureVersion3 &&
-                                 leased_->name_leases.ShouldRequestLease(mutation.operation);
+  mutation.requests_name_lease =
+      mutation.requests_leases && leased_->name_leases.ShouldRequestLease(mutation.operation);
   // A wrong guess only leaves the true child's keys to be revoked.
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
     const AnswerCache::Entry* entry = leased_->answers.Find(volume, MakePathLookup(lookup.directory, lookup.name));

@@ -14,8 +14,6 @@ namespace rowan {
 namespace {
 
 constexpr char kDirectory[] = "cache";
-// Both versions have the same layout. Version 1 may hold the zeros that a site's damaged map gave.
-constexpr uint32_t kUnverifiedFormatVersion = 1;
 constexpr uint32_t kFormatVersion = 2;
 constexpr uint64_t kDefaultCapacityBytes = 10 * kGiB;
 constexpr uint64_t kSegmentCount = 32;
@@ -32,9 +30,7 @@ constexpr Duration kErrorDelay = 30s;
 // A site answers far sooner than a disk that takes this long.
 constexpr Duration kReadTimeout = 1s;
 
-std::string FormatSegmentName(uint64_t number, uint32_t format_version) {
-  return fmt::format("{:016x}.v{}", number, format_version);
-}
+std::string FormatSegmentName(uint64_t number) { return fmt::format("{:016x}.v{}", number, kFormatVersion); }
 
 // Includes the entry's index record and its batch's padding.
 constexpr uint64_t GetEntryCost(size_t length) { return std::max(length + 2 * kPageBytes, kMinEntryCost); }
@@ -53,6 +49,8 @@ Task<std::unique_ptr<DiskCache>> DiskCache::Open(Runtime& runtime, DiskCacheOpti
   co_return cache;
 }
 
+Task<Status> DiskCache::Remove(Runtime& runtime) { return runtime.disk().Remove(kDirectory); }
+
 Task<> DiskCache::Load() {
   Disk& disk = runtime_.disk();
   const Result<DiskSpace> space = co_await disk.GetSpace();
@@ -61,15 +59,9 @@ Task<> DiskCache::Load() {
   segment_bytes_ = std::clamp(capacity_bytes_ / kSegmentCount, GetEntryCost(kMaxEntryBytes), kMaxSegmentBytes);
   const Result<std::vector<std::string>> listing = co_await disk.ListDirectory(kDirectory);
   const std::vector<std::string> names = listing.ok() ? *listing : std::vector<std::string>();
-  // A mount that starts without a site does not know the feature version, but an earlier one may have.
-  const bool is_verified = options_.are_site_maps_verified || std::ranges::any_of(names, [](const std::string& name) {
-                             return name.ends_with(fmt::format(".v{}", kFormatVersion));
-                           });
-  format_version_ = is_verified ? kFormatVersion : kUnverifiedFormatVersion;
   for (const std::string& name : names) {
     uint64_t number = 0;
-    const bool is_known =
-        absl::SimpleHexAtoi(name.substr(0, 16), &number) && name == FormatSegmentName(number, format_version_);
+    const bool is_known = absl::SimpleHexAtoi(name.substr(0, 16), &number) && name == FormatSegmentName(number);
     const Status status =
         is_known ? co_await LoadSegment(number) : MakeError(ErrorCode::kNotSupported, "unknown format version");
     if (status.ok()) continue;
@@ -80,7 +72,7 @@ Task<> DiskCache::Load() {
 }
 
 std::string DiskCache::FormatSegmentPath(uint64_t number) const {
-  return fmt::format("{}/{}", kDirectory, FormatSegmentName(number, format_version_));
+  return fmt::format("{}/{}", kDirectory, FormatSegmentName(number));
 }
 
 Task<Status> DiskCache::LoadSegment(uint64_t number) {
@@ -120,7 +112,7 @@ void DiskCache::AddEntry(const IndexRecord& record) {
 }
 
 std::vector<DiskCache::EntrySlice> DiskCache::FindEntries(const ContentKey& content, ByteRange range) const {
-  if (is_discarding_ || runtime_.Now() < read_resume_time_) return {};
+  if (runtime_.Now() < read_resume_time_) return {};
   const uint64_t end_offset = range.offset + range.length;
   std::vector<EntrySlice> slices;
   for (uint64_t offset = range.offset; offset < end_offset; offset += slices.back().range.length) {
@@ -161,7 +153,6 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
   if (segment == segments_.end()) co_return std::nullopt;
   const bool is_next_to_evict = segment == segments_.begin() && segments_.size() >= kSegmentCount / 2;
   const std::shared_ptr<File> file = segment->second.data;
-  const uint64_t discard_count = discard_count_;
   const Result<Buffer> data =
       co_await RunWithTimeout(runtime_, kReadTimeout, file->Read(location.position, location.length));
   if (data.code() == ErrorCode::kOutcomeUnknown) {
@@ -173,8 +164,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
     entries_.erase(key);
     co_return std::nullopt;
   }
-  // DiscardEntries may have removed the segment meanwhile.
-  if (is_next_to_evict && discard_count == discard_count_) Insert(key.first, key.second, *data);
+  if (is_next_to_evict) Insert(key.first, key.second, *data);
   co_return *data;
 }
 
@@ -195,22 +185,6 @@ Task<> DiskCache::Flush() {
   is_flushing_ = writer_.size() > 0;
   batch_due_.NotifyAll();
   co_await writer_.Join();
-}
-
-// A failed or stalled disk leaves `is_discarding_` set, and so turns the cache off.
-Task<Status> DiskCache::DiscardEntries() {
-  is_discarding_ = true;
-  ++discard_count_;
-  co_await Flush();
-  index_file_.reset();
-  entries_.clear();
-  for (; !segments_.empty(); segments_.erase(segments_.begin())) {
-    const Status status = co_await runtime_.disk().Remove(FormatSegmentPath(segments_.begin()->first));
-    if (!status.ok() && status.code != ErrorCode::kNotFound) co_return status;
-  }
-  format_version_ = kFormatVersion;
-  is_discarding_ = false;
-  co_return {};
 }
 
 Task<> DiskCache::RunWriter() {

@@ -42,29 +42,24 @@ struct DiskCacheOptions {
   std::optional<uint64_t> capacity_bytes;
   // Insertions beyond this many unwritten bytes are dropped.
   size_t max_queued_bytes = 64 * kMiB;
-  // From feature version 4 on. The entries that were written without it are then discarded.
-  bool are_site_maps_verified = false;
 };
 
 class DiskCache {
  public:
   // Discards the segments that are damaged, of another format version, or beyond the capacity.
   static Task<std::unique_ptr<DiskCache>> Open(Runtime& runtime, DiskCacheOptions options);
+  // Deletes a cache that is not open.
+  static Task<Status> Remove(Runtime& runtime);
 
   // All of `range`, or nullopt.
   Task<std::optional<BufferList>> Read(ContentKey content, ByteRange range);
   // Whether Read would return `range`, unless an entry is damaged.
   bool Contains(const ContentKey& content, ByteRange range) const { return !FindEntries(content, range).empty(); }
   // False if the cache is off, or its disk has failed lately.
-  bool AcceptsInsertions() const {
-    return !is_discarding_ && capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_;
-  }
+  bool AcceptsInsertions() const { return capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_; }
   void Insert(const ContentKey& content, uint64_t offset, const BufferList& data);
   // Completes once the queued insertions are written or dropped.
   Task<> Flush();
-  bool empty() const { return entries_.empty(); }
-  // Removes all entries, once sites have verified their maps. No read finds any from the call on.
-  Task<Status> DiscardEntries();
 
  private:
   using EntryKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
@@ -118,7 +113,6 @@ class DiskCache {
 
   Runtime& runtime_;
   const DiskCacheOptions options_;
-  uint32_t format_version_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t segment_bytes_ = 0;
   std::map<uint64_t, Segment> segments_;
@@ -133,8 +127,6 @@ class DiskCache {
   // The data of the entries that are queued or being written.
   std::map<EntryKey, BufferList> unwritten_data_;
   bool is_flushing_ = false;
-  bool is_discarding_ = false;
-  uint64_t discard_count_ = 0;
   WaitQueue batch_due_;
   TimePoint write_resume_time_ = TimePoint::min();  // After an error or a timeout.
   TimePoint read_resume_time_ = TimePoint::min();   // After a timeout.

@@ -119,7 +119,7 @@ Task<> GatewayOverflow::FindGateways() {
   next_search_time_ = runtime_.Now() + search_interval_;
   const Address site = sites_.current_address();
   Result<ServerList> list = co_await FetchServerList(sites_.rpc_client(), site, kProbeTimeout);
-  if (!list.ok() || list->feature_version < kFeatureVersion3) co_return;
+  if (!list.ok()) co_return;
   std::vector<Endpoint> candidates;
   for (auto& remaining = list->gateways; !remaining.empty() && candidates.size() < kMaxGatewayCount;) {
     std::swap(remaining[runtime_.GetRandomBelow(remaining.size())], remaining.back());

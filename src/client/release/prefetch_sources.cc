@@ -12,7 +12,6 @@ constexpr Duration kFailedSourceDelay = 5s;
 constexpr size_t kMaxGuessCount = 256;
 // A site's rate or window is outdated after this long.
 constexpr Duration kMaxGuessDelay = 2s;
-constexpr Duration kOutdatedSourceDelay = 1min;
 // A site's retry delay grows with the number of its guessing hosts, and their rates shrink.
 constexpr Duration kMaxUncontendedRetryDelay = 40ms;
 constexpr uint64_t kMinUncontendedRate = 8 * kMiB;
@@ -76,8 +75,7 @@ Task<Result<BufferList>> PrefetchSources::Fetch(Address address, PrefetchRequest
   if (address == sites_.current_address()) timed_request.emplace(estimator_, request.range.length, runtime_.Now());
   const Duration timeout = kFetchTimeout + sites_.download_window().EstimateDrainTime();
   Result<BufferList> data =
-      co_await (is_guess && runtime_.Now() >= source.outdated_end_time ? CallPrefetch(address, request, timeout)
-                                                                       : CallRead(address, request, timeout));
+      co_await (is_guess ? CallPrefetch(address, request, timeout) : CallRead(address, request, timeout));
   source.in_flight_bytes -= request.range.length;
   const bool is_complete = data.ok() && data->size() == request.range.length;
   if (is_guess) {
@@ -101,11 +99,6 @@ Task<Result<BufferList>> PrefetchSources::CallPrefetch(Address address, Prefetch
   Source& source = sources_[address];
   Result<PrefetchResponse> response =
       co_await sites_.rpc_client().Call(address, request, timeout, kFetchSilenceTimeout);
-  if (response.code() == ErrorCode::kUnavailable && sites_.feature_version() < kFeatureVersion3) {
-    Result<BufferList> data = co_await CallRead(address, request, timeout);
-    if (data.ok()) source.outdated_end_time = runtime_.Now() + kOutdatedSourceDelay;
-    co_return data;
-  }
   ROWAN_CO_RETURN_IF_ERROR(response);
   const bool is_uncontended = response->retry_delay <= kMaxUncontendedRetryDelay &&
                               (response->bytes_per_second == 0 || response->bytes_per_second >= kMinUncontendedRate);

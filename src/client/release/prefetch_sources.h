@@ -37,8 +37,6 @@ class PrefetchSources {
     size_t max_guess_count = 2;
     uint64_t bytes_per_second = 0;  // As in PrefetchResponse.
     TimePoint next_guess_time;
-    // Until then, the site is taken to run the previous release, which has no PrefetchRequest.
-    TimePoint outdated_end_time = TimePoint::min();
   };
 
   bool IsAvoided(const Address& address);

@@ -210,7 +210,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     if (number <= floor_) co_return;
     record_.floors[floor_key_] = std::max(record_.floors[floor_key_], number);
     const std::optional<WallTime> creation_time = FindCreationTime(state_, number);
-    if (creation_time && pool_.feature_version() >= kFeatureVersion4) {
+    if (creation_time) {
       ReleaseIdentity& identity = record_.identities[floor_key_];
       if (!identity.is_lost && number > identity.number) identity = {number, *creation_time};
     }

@@ -108,7 +108,6 @@ Task<Result<BufferList>> ReleaseContent::ReadFromBlock(ReleasedFile file, ByteRa
 
 Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, ByteRange range) {
   if (std::optional<BufferList> data = co_await disk_cache_.Read(file.content, range)) co_return *std::move(data);
-  const uint64_t discard_count = discard_count_;
   const bool fills_gaps = gap_filler_ && disk_cache_.AcceptsInsertions();
   const ByteRange extended = fills_gaps ? gap_filler_->ExtendMiss(file.content, file.size, range) : range;
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await ReadFromGroupOrSite(file, extended));
@@ -118,7 +117,7 @@ Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, B
   }
   AddCredit(range.length * kMissCreditPercent / 100);
   prefetched_bytes_ += extended.length - range.length;
-  if (discard_count == discard_count_) disk_cache_.Insert(file.content, extended.offset, data);
+  disk_cache_.Insert(file.content, extended.offset, data);
   co_return data.Slice(range.offset - extended.offset, range.length);
 }
 
@@ -145,19 +144,6 @@ Task<Result<BufferList>> ReleaseContent::ReadFromServer(ReleasedFile file, ByteR
   co_return data;
 }
 
-Task<Status> ReleaseContent::DiscardCaches(Task<> drop_kernel_pages) {
-  ++discard_count_;
-  blocks_.Clear();
-  if (cache_group_ != nullptr) cache_group_->ExpireMembership();
-  std::vector<Task<Status>> steps;
-  steps.push_back(disk_cache_.DiscardEntries());
-  steps.push_back([](Task<> drop) -> Task<Status> {
-    co_await drop;
-    co_return {};
-  }(std::move(drop_kernel_pages)));
-  co_return (co_await RunAll(std::move(steps))).front();
-}
-
 void ReleaseContent::AddCredit(uint64_t bytes) { credit_bytes_ = std::min(credit_bytes_ + bytes, kMaxCreditBytes); }
 
 Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
@@ -166,13 +152,12 @@ Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
     const ByteRange part = ClipToBlock(offset, end_offset);
     offset += part.length;
     if (Contains(file, part)) continue;
-    const uint64_t discard_count = discard_count_;
     Result<BufferList> data;
     if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, SharedReadKind::kWarming);
     if (!data.ok()) data = co_await FetchWhenAdmitted({file.reader->view(), file.content.inode, part});
     ROWAN_CO_RETURN_IF_ERROR(data);
     prefetched_bytes_ += part.length;
-    if (discard_count == discard_count_) disk_cache_.Insert(file.content, part.offset, *data);
+    disk_cache_.Insert(file.content, part.offset, *data);
   }
   co_await disk_cache_.Flush();
   co_return {};
@@ -282,7 +267,6 @@ Task<Result<BufferList>> ReleaseContent::FetchFromGroup(QueuedRange queued) {
 Task<> ReleaseContent::FetchBlock(QueuedRange queued, std::shared_ptr<Block> block, Task<Result<BufferList>> fetch) {
   const ReleasedFile& file = queued.file;
   const ByteRange range = queued.ToRequest().range;
-  const uint64_t discard_count = discard_count_;
   const Result<BufferList> data = co_await fetch;
   window_bytes_ -= queued.ToRequest().GetCostBytes();
   queue_or_window_changed_.NotifyAll();
@@ -300,7 +284,7 @@ Task<> ReleaseContent::FetchBlock(QueuedRange queued, std::shared_ptr<Block> blo
   block->data = range.length < kBlockBytes ? BufferList(Buffer::Copy(data->Flatten().view())) : *data;
   block->arrival_time = runtime_.Now();
   prefetched_bytes_ += range.length;
-  if (discard_count == discard_count_) disk_cache_.Insert(file.content, range.offset, block->data);
+  disk_cache_.Insert(file.content, range.offset, block->data);
   if (gap_filler_) gap_filler_->RecordFetch(file.content, range);
   resident_bytes_ += range.length;
   resident_blocks_.push_back(std::move(block));

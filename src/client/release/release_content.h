@@ -60,9 +60,6 @@ class ReleaseContent {
   void Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind);
   // Brings `range` into the disk cache, at the disk's pace and without credit. Sites treat it as a guess.
   Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
-  // Later reads get nothing that an earlier one has fetched. `drop_kernel_pages` runs from then on, and so does not
-  // wait for the disk.
-  Task<Status> DiscardCaches(Task<> drop_kernel_pages);
 
   uint64_t credit_bytes() const { return credit_bytes_; }
   bool AreSitesBusy() const { return sources_.AreSitesBusy() || GetSaturationEndTime() > runtime_.Now(); }
@@ -124,7 +121,6 @@ class ReleaseContent {
   CacheGroup* cache_group_ = nullptr;
   uint64_t& prefetched_bytes_ = runtime_.metrics().GetValue("client_prefetched_bytes_total");
   uint64_t credit_bytes_;
-  uint64_t discard_count_ = 0;  // A fetch that spans a discard stays out of the disk cache.
   // Also has evicted blocks, so that they are not fetched again, and earn credit when the disk cache serves them.
   LruCache<BlockKey, std::shared_ptr<Block>> blocks_;
   std::deque<std::shared_ptr<Block>> resident_blocks_;  // Oldest first.

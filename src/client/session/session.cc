@@ -11,18 +11,6 @@ namespace {
 // It begins when that host's lease has been broken, after a recall of 5 s.
 constexpr Duration kRetainedQuotaTimeout = 15s;
 
-// Returns an operation with the same effect that a cluster knows until its upgrade from 0.2 has finished.
-Operation ConvertToFeatureVersion2(Operation operation) {
-  // The root is never unfinished.
-  if (std::holds_alternative<NoOperation>(operation)) return CloseFile{kRootInode};
-  // No regular file has a default ACL.
-  if (const auto* clear = std::get_if<ClearSetgid>(&operation)) {
-    return SetXattr{
-        .inode = clear->inode, .name = std::string(kDefaultAclName), .mode = XattrMode::kRemove, .clears_setgid = true};
-  }
-  return operation;
-}
-
 bool IsBuffered(const Operation& operation) {
   const auto* write = std::get_if<WriteData>(&operation);
   return write != nullptr ? write->buffered.has_value() : std::holds_alternative<CommitAttributes>(operation);
@@ -123,7 +111,6 @@ Task<Status> Session::ResolveAbandonedMutations() {
 }
 
 Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, MutationOptions options) {
-  if (pool_.feature_version() < kFeatureVersion3) operation = ConvertToFeatureVersion2(std::move(operation));
   const auto* creation = std::get_if<CreateInode>(&operation);
   const bool opens_file = creation != nullptr && creation->is_open_for_writing;
   const uint64_t fingerprint = MutationJournal::ComputeFingerprint(operation, data.size());
@@ -165,7 +152,7 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
                                      .privilege = options.privilege,
                                      .requests_write_lease = options.requests_write_lease},
                         .data = std::move(data)};
-  request.mutation.accepts_allowance = options.requests_write_lease && pool_.feature_version() >= kFeatureVersion3;
+  request.mutation.accepts_allowance = options.requests_write_lease;
   reader_.PrepareMutation(request);
   // Only the gateway that granted the leases can take them back.
   const size_t spread_bytes = request.lease_return.keys.empty() ? options.spread_bytes : 0;
@@ -215,8 +202,7 @@ Task<Result<MutationResult>> Session::SendDirectWrite(ServerPool::Attempts& atte
   Result<MutationResult> result = co_await SendAttempt(attempts, request);
   request.uploaded_range.reset();
   request.data = std::move(data);
-  // A gateway of 0.2 answers kStaleEpoch instead.
-  if (result.code() != ErrorCode::kUploadMissing && result.code() != ErrorCode::kStaleEpoch) co_return result;
+  if (result.code() != ErrorCode::kUploadMissing) co_return result;
   direct_writer_.RecordFailure();
   co_return co_await SendAttempt(attempts, request);
 }
@@ -291,7 +277,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       const Status status = co_await WaitForRecalls(request.mutation.operation);
       if (!status.ok() && !is_outcome_unknown) co_return status;
     }
-    if (error.code == ErrorCode::kVolumeHeld && options.blocks_drain && pool_.feature_version() >= kFeatureVersion4) {
+    if (error.code == ErrorCode::kVolumeHeld && options.blocks_drain) {
       request.mutation.bypasses_drain = options.blocks_drain();
     }
     if (error.code == ErrorCode::kVolumeHeld && options.hold_timeout && !is_outcome_unknown) {

@@ -128,7 +128,6 @@ void SessionKeeper::Resume(RetainedRecord record) {
     reader_.RaiseFloor(VolatileFloor::Load(fallback->GetKey(options_.state_path), volume_.id));
   }
   expired_sessions_ = std::move(state.expired_sessions);
-  // A predecessor of release 0.3 leaves none. The shard then compares `expired_sessions_`.
   first_opening_version_ = state.first_opening_version;
   inodes_with_lost_locks_ = std::move(state.inodes_with_lost_locks);
   for (RetainedRecord& lock : TakeInheritedRecords(retained_memory(), RecordKind::kLockedInode)) {
@@ -386,13 +385,13 @@ Task<Status> SessionKeeper::ReplaceSession(SessionId expired_session) {
 Task<Result<MutationResult>> SessionKeeper::SendOpenSession(SessionId predecessor) {
   Session opener(pool_, reader_, journal_, retained_memory(), SessionId());
   while (true) {
-    Result<MutationResult> opened = co_await opener.Mutate(
-        OpenSession{options_.host_name,
-                    predecessor,
-                    options_.is_writer,
-                    options_.is_exclusive,
-                    {expired_sessions_.begin(), expired_sessions_.end()},
-                    pool_.feature_version() >= kFeatureVersion4 ? first_opening_version_ : Version()});
+    Result<MutationResult> opened =
+        co_await opener.Mutate(OpenSession{options_.host_name,
+                                           predecessor,
+                                           options_.is_writer,
+                                           options_.is_exclusive,
+                                           {expired_sessions_.begin(), expired_sessions_.end()},
+                                           first_opening_version_});
     if (opened.code() != ErrorCode::kConflict || !options_.is_exclusive) co_return opened;
     // It replaces only an exclusive session that is older than the floor, which this fresh read raises.
     ROWAN_CO_RETURN_IF_ERROR(co_await reader_.RunQuery(GetUsageQuery{}));

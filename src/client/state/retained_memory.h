@@ -47,6 +47,7 @@ enum class RecordKind : uint32_t {
   kRemovedDirectory,
   kWriteLease,
   kRepeatedCall,
+  kVerifiedCaches,
   kMappableName,
   kCachedFile,
 };

@@ -381,7 +381,7 @@ Task<> WriteBackCache::RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Ve
   }
   for (;; co_await pool_.runtime().Sleep(kRetryInterval)) {
     const Semaphore::Permit permit = co_await file->return_mutex.Acquire();
-    const ReturnWriteLease operation{inode, epoch, !file->error.ok() && pool_.feature_version() >= kFeatureVersion3};
+    const ReturnWriteLease operation{inode, epoch, !file->error.ok()};
     if (!IsRetryable((co_await keeper_.Commit(operation, {}, {})).code())) break;
   }
   if (file->unreturned_epoch <= epoch) file->unreturned_epoch = Version();

@@ -213,15 +213,6 @@ void ImmutableFileSystem::Forget(fuse_ino_t id, int64_t lookup_count) {
   }
 }
 
-Task<> ImmutableFileSystem::DropKernelPages() {
-  directories_.Clear();
-  std::vector<fuse_ino_t> files;
-  for (const auto& [id, node] : nodes_) {
-    if (S_ISREG(node.attributes.mode) || S_ISDIR(node.attributes.mode)) files.push_back(id);
-  }
-  for (const fuse_ino_t id : files) co_await connection().InvalidateContent(id, {});
-}
-
 Status ImmutableFileSystem::ReplyAbsent(fuse_req_t request) {
   return ReplyEntry(request, {.entry_timeout = kUnlimitedCacheTimeout});
 }

@@ -33,8 +33,6 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   fuse_lowlevel_ops GetOperations() const override;
   // A negative `lookup_count` adds lookups.
   virtual void Forget(fuse_ino_t node, int64_t lookup_count);
-  // Makes the kernel drop the pages of every file, and forgets all listings.
-  Task<> DropKernelPages();
 
  protected:
   // The volume, the inode, and the content version of a file or the release of a directory. A subclass's own nodes have

@@ -38,7 +38,7 @@ ReleaseFileSystem::ReleaseFileSystem(DeviceConnection& connection, ReleaseClient
       sites_(sites),
       content_(content),
       mount_time_(runtime().GetWallTime()),
-      pins_(sites, &connection.retained_memory(), std::move(channel_key)),
+      pins_(runtime(), &connection.retained_memory(), std::move(channel_key)),
       job_tag_(ComputeJobTag(connection.options().mount_point)),
       open_releases_(connection.runtime(), connection.options().mount_point) {}
 

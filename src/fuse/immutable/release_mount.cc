@@ -2,22 +2,42 @@
 
 #include "base/log.h"
 #include "client/cache_group/cache_group.h"
-#include "client/release/verification_watcher.h"
+#include "client/state/state_file.h"
 #include "fuse/immutable/release_file_system.h"
 
 namespace rowan {
 namespace {
 
-Task<> DropKernelCaches(DeviceConnection& connection, ReleaseFileSystem& file_system) {
-  co_await file_system.DropKernelPages();
-  co_await connection.DropUnusedEntries();
+// Earlier versions could cache zeros from a site's damaged map, unless this file is true.
+constexpr char kVerifiedCachePath[] = "verified-cache";
+
+// Fails for a takeover, because the kernel's pages and names may be wrong too.
+Task<Status> RemoveUnverifiedCache(Runtime& runtime, const SupervisorLink& supervisor, ReleaseMountOptions& options) {
+  StateFile is_verified(runtime, kVerifiedCachePath);
+  if (co_await is_verified.Load<bool>()) co_return {};
+  if (supervisor.is_taking_over()) {
+    co_return MakeError(ErrorCode::kNotSupported,
+                        "the earlier version that serves {:?} has not verified its caches; unmount it first",
+                        options.mount_point);
+  }
+  if ((co_await DiskCache::Remove(runtime)).ok()) {
+    co_await is_verified.Save(true);
+  } else {
+    options.disk_cache.capacity_bytes = 0;
+  }
+  co_return {};
 }
 
 }  // namespace
 
 Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
                                ReleaseMountOptions options, SupervisorLink& supervisor) {
-  options.disk_cache.are_site_maps_verified = sites.feature_version() >= kFeatureVersion4;
+  // A successor learns from this record, and not from the disk, which may have failed.
+  RetainedRecord verification(&supervisor.retained_memory(), RecordKind::kVerifiedCaches);
+  if (!verification.Inherit<bool>() || !supervisor.is_taking_over()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await RemoveUnverifiedCache(runtime, supervisor, options));
+  }
+  verification.Store(true);
   const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, options.disk_cache);
   std::optional<CacheGroup> cache_group;
   if (options.shares_cache) {
@@ -41,12 +61,7 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
                                 fmt::format("{}/{}", options.disk_cache.cluster_id, options.source_name));
   if (options.prefetches) file_system.EnablePrefetching(options.source_name);
   co_await file_system.RestoreState();
-  TaskGroup verification;
-  verification.Spawn(WatchMapVerification(sites, supervisor.is_resuming() || !disk_cache->empty(), [&] {
-    return content.DiscardCaches(DropKernelCaches(connection, file_system));
-  }));
   const Status status = co_await connection.Serve(file_system);
-  verification.Cancel();
   co_await disk_cache->Flush();
   co_return status;
 }

@@ -65,10 +65,9 @@ bool RemovesOnlyPrivilegeBits(const Attributes& inode, uint32_t new_mode) {
 }
 
 // For a change that needs the owner's rights. Another host's chown may commit between the check and the change.
-std::optional<uint32_t> GetRequiredOwner(const Caller& caller, const Attributes& inode,
-                                         FeatureVersion feature_version) {
+std::optional<uint32_t> GetRequiredOwner(const Caller& caller, const Attributes& inode) {
   const bool needs_ownership = caller.user_id() != 0 && caller.user_id() == inode.user_id;
-  return needs_ownership && feature_version >= kFeatureVersion3 ? std::optional(inode.user_id) : std::nullopt;
+  return needs_ownership ? std::optional(inode.user_id) : std::nullopt;
 }
 
 Status RequirePrivilege(bool is_permitted) { return is_permitted ? Status{} : MakeError(ErrorCode::kNotPermitted); }
@@ -240,7 +239,7 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
     }
   }
   const bool sets_current_times = change.sets_access_time_to_now && change.sets_modification_time_to_now;
-  if (!sets_current_times) change.required_owner_id = GetRequiredOwner(caller, inode, client_.feature_version());
+  if (!sets_current_times) change.required_owner_id = GetRequiredOwner(caller, inode);
   if (TrustsKernelOwner(caller, change.inode)) co_return Status{};
 
   if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
@@ -275,7 +274,7 @@ Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& chang
   const bool is_sticky_directory = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
   if (is_acl || (change.name.starts_with("user.") && is_sticky_directory)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckOwner(caller, inode));
-    change.required_owner_id = GetRequiredOwner(caller, inode, client_.feature_version());
+    change.required_owner_id = GetRequiredOwner(caller, inode);
   }
   co_return is_acl ? Status{} : co_await CheckPermissionBits(reader_, caller, inode, S_IWOTH);
 }

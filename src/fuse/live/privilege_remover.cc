@@ -49,7 +49,6 @@ Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes fi
 
 Task<Status> PrivilegeRemover::PrepareWrite(Caller& caller, Attributes file, WriteData& write) {
   write.clears_privilege_bits = ClearsPrivilegeBits(caller, file);
-  if (client_.feature_version() < kFeatureVersion3) co_return (co_await PrepareChange(caller, file)).status();
   write.removes_capabilities = file.has_xattrs && co_await HasCapabilities(file);
   co_return Status{};
 }

@@ -94,7 +94,7 @@ class MountSupervisor {
     ControlChannel predecessor;
     std::vector<FileDescriptor> files;
     std::optional<ControlMessage> offer;
-    // A listener without an offer is ending, or has handed over to a command of release 0.3, which takes no lock.
+    // A listener without an offer is ending.
     for (int attempt = 0; attempt < kMaxConnectionAttemptCount; ++attempt) {
       predecessor = ControlChannel::Connect(options_.state_directory);
       offer = ReceiveMessage(predecessor, &files);
@@ -128,7 +128,11 @@ class MountSupervisor {
       return MakeError(ErrorCode::kBusy, "another process already serves {} at {:?}; unmount it first",
                        description.source, options_.mount_point);
     }
-    if (!description.client_name.empty() && description.client_name != options_.client_name) {
+    if (description.client_name.empty() && !options_.client_name.empty()) {
+      return MakeError(ErrorCode::kNotSupported, "Rowan 0.3 or earlier serves {:?}; unmount it first",
+                       options_.mount_point);
+    }
+    if (description.client_name != options_.client_name) {
       return MakeError(ErrorCode::kBusy,
                        "the session and locks of the mount on {:?} belong to client {:?}, not {:?}; unmount it first",
                        options_.mount_point, description.client_name, options_.client_name);

@@ -15,7 +15,6 @@ constexpr Duration kPageTimeout = 10s;
 constexpr Duration kFrozenPageTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kCopyPollInterval = 20ms;
-constexpr Duration kFullTargetRetryDelay = 10s;
 // The volume is frozen when this few changed records remain, or when the copy has not caught up within the time.
 constexpr size_t kFreezeBacklogCount = 1024;
 constexpr Duration kMaxCatchUpDuration = 30s;
@@ -104,10 +103,6 @@ Task<Status> VolumeMover::CancelMove(MoveShardVolumeRequest request) {
   ReceiveVolumeRequest page;
   ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page));
   if (state == ArrivalState::kActivated) co_return MakeError(ErrorCode::kConflict, "a later leader has completed it");
-  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion4)) {
-    co_await context_.runtime.Sleep(kFullTargetRetryDelay);
-    co_return MakeError(ErrorCode::kNoSpace, "it can be cancelled only after `rowan cluster upgrade`");
-  }
   // This commits only in this term, so no later attempt exists that could activate the target.
   co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kCancel, request.move_id})).status();
 }
@@ -120,12 +115,7 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
   is_copying_ = true;
   const absl::Cleanup end_copy = [&] { is_copying_ = false; };
   TargetSpaceMonitor target_space(context_, page.group);
-  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
-  // A target of an earlier release cannot check its copy.
-  bool needs_verification = context_.cluster.topology().HasFeatureVersion(kFeatureVersion4);
-  const MigrationStep freeze_step = context_.cluster.topology().HasFeatureVersion(kFeatureVersion4)
-                                        ? MigrationStep::kPrepare
-                                        : MigrationStep::kFreeze;
+  bool needs_verification = true;
   shard_.state().migrations().BeginExport(page.volume);
   const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
   const auto read_page = [this](ShardState& state) -> Result<ExportPage> {
@@ -153,8 +143,8 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
         freeze_deadline.reset();
         continue;
       }
-      ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; },
-                                                          ProposeMigrationStep({page.volume, freeze_step})));
+      ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange(
+          [] { return std::vector{kAllLeaseKeys}; }, ProposeMigrationStep({page.volume, MigrationStep::kPrepare})));
       // Watchers have renewed their watches during that revocation. The target's changes wait until these have ended.
       leases_.watches().StartRevokingAll();
       is_frozen = true;

@@ -166,8 +166,7 @@ Task<> Compactor::Run() {
 Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
   Runtime& runtime = context_.runtime;
   const auto find_candidates = [&](ShardState& state) {
-    const bool may_duplicate = pacer_.has_fills() && context_.cluster.topology().HasFeatureVersion(kFeatureVersion3) &&
-                               !shard_.group().IsSpaceLow();
+    const bool may_duplicate = pacer_.has_fills() && !shard_.group().IsSpaceLow();
     return state.garbage().FindPeriodicCandidates(
         {pacer_.GetSettledFill(runtime.Now()), is_regular, may_duplicate, rewriter_.attachment().generation()});
   };

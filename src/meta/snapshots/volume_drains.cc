@@ -13,8 +13,7 @@ constexpr Duration kFollowUpTimeout = 300ms;
 // and is shorter than the first drain.
 constexpr Duration kBackupFollowUpTimeout = 1500ms;
 constexpr size_t kMaxBackedUpNameCount = 1024;
-// The limit for all publishes together, before a pause. It is below the 60 s after which SMB clients and hosts of
-// version 0.2 fail a call.
+// The limit for all publishes together, before a pause. It is below the 60 s after which SMB clients fail a call.
 constexpr Duration kMaxContinuousDrain = 32s;
 // In this phase of a publish, a session with an open file may begin another. It is the end of the second drain, so
 // overlapping writers lose no time of the longer ones. A publish whose second drain is its last has no such phase.

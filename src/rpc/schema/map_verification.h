@@ -1,4 +1,4 @@
-// How a host learns whether what it reads from a site may come from a map that an earlier release has damaged.
+// Only release mounts of Rowan 0.4 send this request. They repeat it every second until the answer is true.
 #pragma once
 
 #include <optional>
@@ -9,11 +9,10 @@ namespace rowan {
 
 struct MapVerificationStatus {
   bool is_verified = false;
-  // Since the site last answered a host from unverified maps. Empty if it never has.
-  std::optional<Duration> unverified_answer_age;
+  std::optional<Duration> unverified_answer_age;  // Always empty.
 };
 
-// Whether the site has compared its maps with the shards'. It does so from feature version 4 on.
+// Whether the site has compared its maps with the shards'.
 struct AreMapsVerifiedRequest {
   static constexpr Method kMethod{637, "AreMapsVerified", Role::kClient};
   using Response = MapVerificationStatus;

@@ -30,10 +30,9 @@ std::vector<NodeInfo> MakeStores(size_t store_count, size_t domain_count) {
 
 Topology MakeTopology(const std::vector<NodeInfo>& stores, size_t group_count, uint64_t seed) {
   Topology topology;
-  const TopologyChange change{
-      .nodes = stores,
-      .placement_groups = PlanInitialPlacement(stores, group_count, kLatestFeatureVersion, seed),
-      .feature_version = kLatestFeatureVersion};
+  const TopologyChange change{.nodes = stores,
+                              .placement_groups = PlanInitialPlacement(stores, group_count, seed),
+                              .feature_version = kLatestFeatureVersion};
   ROWAN_CHECK(ApplyTopologyChange(change, topology).ok());
   return topology;
 }
@@ -276,20 +275,6 @@ TEST(Placement, LayoutLeavesASpareDomainAndFitsTheirSizes) {
   }
   EXPECT_EQ(choose({2, 2, 2, 2, 2, 1, 1, 1, 1, 1}), 5);
   EXPECT_EQ(choose({100, 100, 100, 1, 1, 1, 1}), 1);
-}
-
-TEST(Placement, CodedGroupsWaitForTheFeatureVersion) {
-  Topology topology;
-  const std::vector<NodeInfo> stores = MakeStores(7, 7);
-  ASSERT_THAT(
-      ApplyTopologyChange({.nodes = stores, .placement_groups = PlanInitialPlacement(stores, 16, kFeatureVersion1, 1)},
-                          topology),
-      IsOk());
-  EXPECT_EQ(GetCurrentDataFragmentCount(topology), 1);
-  EXPECT_TRUE(PlanPlacementChanges(topology, {}, kLimits).empty());
-  topology.feature_version = kFeatureVersion2;
-  ASSERT_THAT(ApplyTopologyChange({.placement_groups = PlanPlacementChanges(topology, {}, kLimits)}, topology), IsOk());
-  EXPECT_EQ(GetCurrentDataFragmentCount(topology), 4);
 }
 
 TEST(Placement, FullStoreOrMissingSpareDomainReceivesNothing) {

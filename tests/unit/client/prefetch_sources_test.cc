@@ -14,23 +14,19 @@ BufferList MakeData(ByteRange range) { return BufferList(Buffer::Copy(std::strin
 
 class PrefetchSourcesTest : public testing::Test {
  protected:
-  // Before kFeatureVersion3, the site has no handler for PrefetchRequest.
-  void StartSite(FeatureVersion feature_version) {
-    site_.Register<ListServersRequest>(
-        [this, feature_version](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
-          co_return ServerList{.sites = {endpoint_}, .feature_version = feature_version};
-        });
+  void StartSite() {
+    site_.Register<ListServersRequest>([this](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
+      co_return ServerList{.sites = {endpoint_}, .feature_version = kLatestFeatureVersion};
+    });
     site_.Register<ReadRequest>([this](const PeerIdentity&, ReadRequest request) -> Task<Result<ReadResponse>> {
       ++read_count_;
       co_return ReadResponse{.data = MakeData(request.range)};
     });
-    if (feature_version >= kFeatureVersion3) {
-      site_.Register<PrefetchRequest>(
-          [this](const PeerIdentity&, PrefetchRequest request) -> Task<Result<PrefetchResponse>> {
-            co_return PrefetchResponse{retry_delay_ > 0s ? BufferList() : MakeData(request.range), bytes_per_second_,
-                                       retry_delay_};
-          });
-    }
+    site_.Register<PrefetchRequest>(
+        [this](const PeerIdentity&, PrefetchRequest request) -> Task<Result<PrefetchResponse>> {
+          co_return PrefetchResponse{retry_delay_ > 0s ? BufferList() : MakeData(request.range), bytes_per_second_,
+                                     retry_delay_};
+        });
     ASSERT_TRUE(site_.Listen(endpoint_.address).ok());
     ASSERT_TRUE(simulator_.Run(pool_.Connect()).ok());
   }
@@ -58,12 +54,12 @@ class PrefetchSourcesTest : public testing::Test {
 };
 
 TEST_F(PrefetchSourcesTest, WindowDoublesWithEachRoundTrip) {
-  StartSite(kLatestFeatureVersion);
+  StartSite();
   for (const size_t expected_count : {2, 4, 8}) EXPECT_EQ(FillWindow(), expected_count);
 }
 
 TEST_F(PrefetchSourcesTest, GuessesFollowTheRateOfTheSite) {
-  StartSite(kLatestFeatureVersion);
+  StartSite();
   bytes_per_second_ = kGuessBytes;
   for (int index = 0; index < 2; ++index) ASSERT_TRUE(simulator_.Run(StartGuess()).ok());
   EXPECT_GT(GetGuessDelay(), 900ms);
@@ -71,7 +67,7 @@ TEST_F(PrefetchSourcesTest, GuessesFollowTheRateOfTheSite) {
 }
 
 TEST_F(PrefetchSourcesTest, RefusalDelaysGuessesAndResetsTheWindow) {
-  StartSite(kLatestFeatureVersion);
+  StartSite();
   FillWindow();
   retry_delay_ = 200ms;
   EXPECT_EQ(simulator_.Run(StartGuess()).code(), ErrorCode::kOverloaded);
@@ -86,7 +82,7 @@ TEST_F(PrefetchSourcesTest, RefusalDelaysGuessesAndResetsTheWindow) {
 }
 
 TEST_F(PrefetchSourcesTest, LowRateOrLongRetryDelayShowsManyCompetitors) {
-  StartSite(kLatestFeatureVersion);
+  StartSite();
   EXPECT_FALSE(sources_.HasFewCompetitors());
   const auto has_few_competitors_after = [&](uint64_t bytes_per_second, Duration retry_delay) {
     bytes_per_second_ = bytes_per_second;
@@ -101,16 +97,6 @@ TEST_F(PrefetchSourcesTest, LowRateOrLongRetryDelayShowsManyCompetitors) {
   EXPECT_TRUE(has_few_competitors_after(0, 30ms));
   simulator_.RunFor(11s);
   EXPECT_FALSE(sources_.HasFewCompetitors());
-}
-
-TEST_F(PrefetchSourcesTest, GuessesAreReadsOnASiteOfThePreviousRelease) {
-  StartSite(kFeatureVersion2);
-  for (int index = 0; index < 3; ++index) {
-    const Result<BufferList> data = simulator_.Run(StartGuess());
-    ASSERT_TRUE(data.ok());
-    EXPECT_EQ(data->size(), kGuessBytes);
-  }
-  EXPECT_EQ(read_count_, 3U);
 }
 
 }  // namespace

@@ -51,7 +51,6 @@ TEST_P(BackgroundWorkTest, RestartComparesOnlyRecentBuckets) {
 }
 
 TEST_P(BackgroundWorkTest, FindsDifferencesThatNoStoreRemembers) {
-  if (GetParam() % 2 == 0) topology_.feature_version = kFeatureVersion2;
   StartCluster();
   PutBuckets(kGroupCount * (kMaxStoreListSize + 300));
   simulator_.RunFor(1s);

@@ -18,7 +18,7 @@ StoreCluster::StoreCluster(uint32_t data_fragment_count)
     : store_count_(data_fragment_count + kParityFragmentCount + 2) {
   SetLogLevel(LogLevel::kError);
   topology_.version = LogIndex(1);
-  topology_.feature_version = kFeatureVersion3;
+  topology_.feature_version = kMinFeatureVersion;
   for (const GroupId group : {kCatalogGroup, kShard}) {
     topology_.groups[group] = {.id = group, .members = {{NodeId(100), kCatalogAddress}}, .has_started = true};
   }
