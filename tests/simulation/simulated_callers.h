@@ -63,8 +63,6 @@ class SimulatedCallers final : public CallerInspector {
   bool IsSambaServer(pid_t) override { return false; }
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }
   bool MayBeSambaCleanup(pid_t) override { return true; }
-  Task<bool> MayHaveSharedWritableMapping(pid_t, uint64_t) override { co_return false; }
-  Task<std::optional<BufferMappings>> FindReadBufferMappings(DirectRead) override { co_return BufferMappings(); }
   Task<> WaitForPreemptedFileUsers(uint64_t) override { co_await runtime_.Sleep(100ms); }
   Task<bool> IsEntryBusy(EntryName) override { co_return false; }
 

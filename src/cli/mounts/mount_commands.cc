@@ -60,7 +60,6 @@ struct MountArguments {
   LiveMountOptions mount;
   std::optional<Duration> idle_timeout;
   bool uses_write_back = false;
-  std::optional<ByteSize> mapping_memory;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
@@ -73,8 +72,6 @@ struct MountArguments {
     service.Declare(command, NodeKind::kGateway);
     command.AddFlag("--write-back", uses_write_back,
                     "Save writes at fsync and close, as a local disk does, not at each write");
-    command.AddParameter("--mapping-memory SIZE", mapping_memory,
-                         "Bounds the mapped pages of files that are open for writing (default: 1/8 of the memory)");
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
     DeclareSelinuxContexts(command, mount.selinux_contexts);
@@ -118,9 +115,6 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const VolumeReference volume, ParseMountSource(arguments, mount));
   ROWAN_RETURN_IF_ERROR(ValidateSelinuxContexts(mount.selinux_contexts));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
-  if (arguments.mapping_memory) {
-    mount.mapping_memory_bytes = arguments.mapping_memory->bytes;
-  }
   VolumeClientOptions client_options = GetVolumeClientOptions(volume, mount.is_read_only);
   client_options.uses_write_back = arguments.uses_write_back;
   mount.needs_sync_requests = arguments.uses_write_back && client_options.is_writer;

@@ -23,25 +23,6 @@ struct RequestOrigin {
   bool is_of_attribute_change = false;  // Of a REMOVEXATTR: the SETATTR of the same call follows.
 };
 
-struct NodeRange {
-  uint64_t node = 0;  // An inode number, of any file system.
-  ByteRange range;
-};
-
-// A READ that bypasses the page cache.
-struct DirectRead {
-  pid_t thread_id = 0;
-  uint64_t node = 0;
-  ByteRange range;
-  bool may_be_asynchronous = false;  // Its handle has O_DIRECT.
-};
-
-// The parts of shared writable mappings into which a thread may be reading.
-struct BufferMappings {
-  std::vector<NodeRange> ranges;
-  bool are_buffers_known = false;  // Otherwise `ranges` has all of the process's mappings.
-};
-
 // The request for which a thread waits. It decides which kernel locks the thread can hold.
 enum class WaitingRequest : uint8_t {
   kPathWalk,
@@ -134,10 +115,6 @@ class CallerInspector {
   virtual std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) = 0;
   // False only if the smbd is certain to close a file for its client's CLOSE.
   virtual bool MayBeSambaCleanup(pid_t process_id) = 0;
-  // The kernel tells a FUSE server nothing about mmap. True also if the thread's mappings are unknown.
-  virtual Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) = 0;
-  // Empty after a timeout. The result has no ranges if the thread's mappings are hidden.
-  virtual Task<std::optional<BufferMappings>> FindReadBufferMappings(DirectRead read) = 0;
 
   // Searches of all processes. This one returns once each runnable thread with `node` open has run or slept.
   virtual Task<> WaitForPreemptedFileUsers(uint64_t node) = 0;

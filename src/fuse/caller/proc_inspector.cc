@@ -5,7 +5,6 @@
 #include <csignal>
 #include <fstream>
 
-#include "fuse/caller/read_buffers.h"
 #include "fuse/device/interrupt_policy.h"
 
 namespace rowan {
@@ -84,44 +83,5 @@ pid_t ProcInspector::FindProcess(pid_t thread_id) {
 }
 
 bool ProcInspector::IsUnmountCommand(pid_t thread_id) { return ReadProcessFile(thread_id, "comm") == "umount\n"; }
-
-Task<bool> ProcInspector::MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) {
-  const bool is_unmapped = co_await CallOnWorker(runtime_, kInspectionTimeout, [thread_id, node] {
-    const std::string text = ReadProcessFile(thread_id, "maps");
-    return !text.empty() && std::ranges::count(ParseSharedWritableMappings(text), node, &SharedMapping::node) == 0;
-  });
-  co_return !is_unmapped;
-}
-
-// A blocked mmap may itself wait for a worker, so the inspections leave 24 of the runtime's 64 free. The last permits
-// are for processes that have none.
-Task<std::shared_ptr<pid_t>> ProcInspector::AdmitMemoryInspection(pid_t thread_id, TimePoint deadline) {
-  constexpr size_t kMaxCount = 40;
-  constexpr size_t kMaxUnreservedCount = 24;
-  constexpr ptrdiff_t kMaxCountPerProcess = 16;
-  const pid_t process_id = FindProcess(thread_id);
-  const auto has_free_permit = [&] {
-    std::erase_if(memory_permits_, [](const std::weak_ptr<pid_t>& entry) { return entry.expired(); });
-    const ptrdiff_t own_count = std::ranges::count_if(memory_permits_, [&](const std::weak_ptr<pid_t>& entry) {
-      const std::shared_ptr<pid_t> permit = entry.lock();
-      return permit && *permit == process_id;
-    });
-    return own_count < kMaxCountPerProcess &&
-           memory_permits_.size() < (own_count == 0 ? kMaxCount : kMaxUnreservedCount);
-  };
-  while (!has_free_permit()) {
-    co_await runtime_.Sleep(ThreadProgress::kPollInterval);
-    if (runtime_.Now() >= deadline) co_return nullptr;
-  }
-  const auto permit = std::make_shared<pid_t>(process_id);
-  memory_permits_.push_back(permit);
-  co_return permit;
-}
-
-Task<std::optional<BufferMappings>> ProcInspector::FindReadBufferMappings(DirectRead read) {
-  return InspectMemory(read.thread_id, kInspectionTimeout, [read, device_number = device_number_] {
-    return std::optional(ReadBufferMappings(read, device_number));
-  });
-}
 
 }  // namespace rowan

@@ -27,16 +27,6 @@ class ProcInspector final : public CallerInspector {
   void StartProcessEvents();
   void set_device_number(dev_t device_number) { device_number_ = device_number; }
 
-  // As CallOnWorker, for a `function` that may wait for the mmap_lock of the thread's process. One process gets only a
-  // part of the workers, which the replies and notifications for all others need too.
-  template <typename Function, typename T = std::invoke_result_t<Function>>
-  Task<T> InspectMemory(pid_t thread_id, Duration timeout, Function function) {
-    const TimePoint deadline = runtime_.Now() + timeout;
-    const std::shared_ptr<pid_t> permit = co_await AdmitMemoryInspection(thread_id, deadline);
-    if (!permit) co_return T();
-    co_return co_await CallOnWorker(runtime_, deadline - runtime_.Now(), [permit, function] { return function(); });
-  }
-
   Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) override;
   Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) override;
   Task<bool> IsLockDescriptorClosed(pid_t thread_id) override;
@@ -63,8 +53,6 @@ class ProcInspector final : public CallerInspector {
   bool IsSambaServer(pid_t process_id) override;
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) override;
   bool MayBeSambaCleanup(pid_t process_id) override;
-  Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) override;
-  Task<std::optional<BufferMappings>> FindReadBufferMappings(DirectRead read) override;
   Task<> WaitForPreemptedFileUsers(uint64_t node) override;
   Task<bool> IsEntryBusy(EntryName entry) override;
 
@@ -72,8 +60,6 @@ class ProcInspector final : public CallerInspector {
   class PidfdMonitor;
   using FileUsers = Result<std::vector<ThreadProgress>>;
 
-  // Returns a permit that lasts until its last copy is destroyed, or null at `deadline`.
-  Task<std::shared_ptr<pid_t>> AdmitMemoryInspection(pid_t thread_id, TimePoint deadline);
   Task<> DrainSignalRings();
   // For an exiting thread. False only if no signal that could make a program fail has reached its process.
   bool MayHaveHandledSignal(pid_t thread_id);
@@ -91,7 +77,6 @@ class ProcInspector final : public CallerInspector {
   Batcher<InodeId, FileUsers> user_scans_;        // The same.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
   LruCache<pid_t, std::weak_ptr<PidfdMonitor>> process_monitors_;
-  std::vector<std::weak_ptr<pid_t>> memory_permits_;  // Each has the id of its process.
   uint64_t signal_count_ = 0;
   SignalTracer termination_signals_{signal_count_};
   SignalTracer hangup_signals_{signal_count_};

@@ -17,9 +17,6 @@ constexpr size_t kReadAheadBytes = kMiB;
 constexpr Duration kShutdownTimeout = 3s;
 // The successor repeats the requests that take longer.
 constexpr Duration kHandoverDrainTimeout = 100ms;
-constexpr Duration kDropPollInterval = 10ms;
-// A drop that has been seen to write this many pages probably has more.
-constexpr size_t kMinSavedPageCount = 4;
 constexpr const char* kCapabilitiesOptionName = "the FUSE capabilities";
 
 // The options that the kernel has fixed for the lifetime of the mount, by the name under which users know them.
@@ -54,6 +51,15 @@ void NotifySize(fuse_session* library, fuse_ino_t node, uint64_t size) {
 
 }  // namespace
 
+Status DeviceConnection::CheckInheritedConnection() const {
+  // A predecessor with --read-only has the flag too.
+  if (options().is_read_only || !inherited_init_ || !KernelFeatures(*inherited_init_).AllowsSharedMappings()) return {};
+  return MakeError(ErrorCode::kNotSupported,
+                   "cannot take over {:?}: it was mounted with --read-only or by version 0.4, and allows shared "
+                   "mappings that a writable mount cannot keep consistent; unmount it first",
+                   options().mount_point);
+}
+
 Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::function<void()> on_ready) {
   TaskGroup tasks;
   tasks.Spawn(EndAtTerminationSignal());
@@ -64,7 +70,6 @@ Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::functi
   inspector_.set_device_number(supervisor_.mount().device_number);
   ROWAN_CO_RETURN_IF_ERROR(Attach(file_system, fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0)));
   is_attached_.Set({});
-  AnnounceMappedFiles(has_mapped_files_);
   on_ready_ = [&] {
     RaiseReadAhead(supervisor_.mount().device_number);
     on_ready();
@@ -101,10 +106,7 @@ Status DeviceConnection::Mount() {
   if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
     for (const auto& [name, value] : *inherited_options) {
       if (fixed_options[name] == value) continue;
-      if (name == kCapabilitiesOptionName && AreFormerCapabilities(value, options().capabilities)) {
-        pinned_pages().ExpectAutomaticDrops();
-        continue;
-      }
+      if (name == kCapabilitiesOptionName && AreFormerCapabilities(value, options().capabilities)) continue;
       return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
                        fixed_options[name], options().mount_point);
     }
@@ -118,9 +120,6 @@ Status DeviceConnection::Mount() {
 
 void DeviceConnection::Unmount() {
   CancelHandlers();
-  buffer_tasks_.Cancel();
-  unwritten_reply_numbers_.clear();
-  reply_written_.NotifyAll();
   threads_.reset();
   slots_.reset();
   DetachMount(supervisor_.mount(), options().mount_point);
@@ -132,8 +131,7 @@ void DeviceConnection::Unmount() {
 Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
   co_await is_attached_.Get();
   if (!may_have_pages) co_return NotifySize(library().get(), node, size);
-  co_await pinned_pages().RunDrop(
-      node, {size - 1, 1}, SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); }));
+  co_await SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); });
 }
 
 void DeviceConnection::InvalidateAttributes(uint64_t node) {
@@ -151,41 +149,13 @@ Task<> DeviceConnection::InvalidateEntry(uint64_t directory, std::string name) {
 }
 
 Task<> DeviceConnection::InvalidateContent(uint64_t node, ByteRange range) {
-  return pinned_pages().RunDrop(node, range, DropContent(node, range));
-}
-
-Task<> DeviceConnection::DropContent(uint64_t node, ByteRange range) {
-  TaskGroup save;
-  if (has_mapped_files_) save.Spawn(SavePagesDuringDrop(node));
-  co_await SendNotification([node, range](fuse_session* library) {
+  return SendNotification([node, range](fuse_session* library) {
     fuse_lowlevel_notify_inval_inode(library, node, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
   });
 }
 
-// A drop writes one dirty page at a time, and waits for its commit. Ordinary write-back overtakes it with large
-// requests.
-Task<> DeviceConnection::SavePagesDuringDrop(uint64_t node) {
-  std::set<uint64_t> request_ids;
-  while (request_ids.size() < kMinSavedPageCount || page_saves_.size() > 0) {
-    co_await runtime_.Sleep(kDropPollInterval);
-    for (const auto& [id, request] : requests()) {
-      if (request.header.opcode != FUSE_WRITE || request.header.nodeid != node) continue;
-      const auto* const write = reinterpret_cast<const fuse_write_in*>(request.message.data() + sizeof(fuse_in_header));
-      if ((write->write_flags & FUSE_WRITE_CACHE) != 0) request_ids.insert(id);
-    }
-  }
-  page_saves_.Spawn(SaveAllPages());
-}
-
-// The open of the file itself would wait for the drop.
-Task<> DeviceConnection::SaveAllPages() {
-  return runtime_.RunBlocking(
-      [probe = MakeProbe(FUSE_ROOT_ID)] { RunWithPrivateDescriptors(-1, [&] { probe.SyncFileSystem(); }); });
-}
-
 Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> notify) {
   co_await is_attached_.Get();
-  co_await WaitForReadReplies();
   co_await runtime_.RunBlocking(
       [library = library(), device = fuse_session_fd(library().get()), notify = std::move(notify)] {
         RunWithPrivateDescriptors(device, [&] { notify(library.get()); });

@@ -14,6 +14,8 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
       : FuseConnection(supervisor.retained_memory(), std::move(options)), runtime_(runtime), supervisor_(supervisor) {}
   ~DeviceConnection() override { CancelHandlers(); }
 
+  // Refuses the takeover of a writable connection whose direct handles allow MAP_SHARED, as version 0.4 has negotiated.
+  Status CheckInheritedConnection() const;
   // Mounts or takes the predecessor's mount over, serves and unmounts. No handler is running afterwards. At a handover
   // it ends the process instead. `on_ready` follows INIT and the dispatch of the inherited requests, and precedes the
   // first handler.
@@ -31,8 +33,6 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
-  void AnnounceMappedFiles(bool has_mapped_files) override;
-  Task<Result<bool>> SecureReadBuffer(DirectRead read, BufferList data) override;
   Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) override;
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override {
     return MakeProbe(node).ReadStatus(link);
@@ -41,34 +41,12 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   bool IsRefreshThread(pid_t thread_id) const override;
 
  private:
-  // Each occupies a worker thread, and the drop or page read for which it waits may need another.
-  static constexpr size_t kMaxBufferTaskCount = 8;
-  static constexpr size_t kMaxReaderCount = 4096;
-
-  // The last inspection of a thread's mappings.
-  struct ReaderState {
-    uint64_t epoch = 0;
-    TimePoint inspection_time;
-    bool has_mappings = true;
-    bool is_submitter = false;  // A read with O_DIRECT has since had an unknown buffer.
-  };
-
-  // A StoreInReadBuffer call in progress.
-  struct BufferTask {
-    TimePoint start_time;
-    bool is_storing = false;
-    bool is_outdated = false;  // A reply during its search may have ended the call that the search has seen.
-  };
-
   bool IsNodeCached(uint64_t node) override;
   Status Mount();
   void Unmount();
   Task<> EndAtTerminationSignal();
   Task<> EndAtHandover();
   Task<> SendNotification(std::function<void(fuse_session*)> notify);
-  Task<> DropContent(uint64_t node, ByteRange range);
-  Task<> SavePagesDuringDrop(uint64_t node);
-  Task<> SaveAllPages();
   InodeProbe MakeProbe(uint64_t node) const { return {options().mount_point, supervisor_.mount().device_number, node}; }
 
   // Requests and replies: device_requests.cc.
@@ -82,27 +60,12 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   // Returns false if the kernel does not know `id`.
   bool WriteError(uint64_t id, int error_number) const;
 
-  // Direct reads into shared mappings: device_reads.cc.
-  // Changes at each page read of a mount of this host that has mapped files. 0 if there is no such mount.
-  uint64_t ReadMappingEpoch() const;
-  // Whether a recent inspection has found no writable mapping of a live file, and none can have been used since.
-  bool IsKnownToLackMappings(pid_t thread_id, uint64_t epoch);
-  Task<> StoreInReadBuffer(DirectRead read, BufferList data, uint64_t epoch,
-                           std::shared_ptr<std::atomic<bool>> is_cancelled, Future<Result<bool>> result);
-  // For a search that begins now. Zero if `read` must be refused at once.
-  Duration GetSearchTimeout(const DirectRead& read) const;
-  std::shared_ptr<Semaphore> GetProcessStoreSlots(pid_t thread_id);
-  // Returns true if a worker will write the reply `parts`.
-  bool TryDeferReadReply(const Request& request, std::span<const iovec> parts);
-  Task<> WriteReadReply(RequestSlot& request, std::string reply, bool precedes_drops);
-  // Waits for those with `precedes_drops` that have begun.
-  Task<> WaitForReadReplies();
-
   PosixRuntime& runtime_;
   SupervisorLink& supervisor_;
   ProcInspector inspector_{runtime_};
   RetainedRecord options_record_{&retained_memory(), RecordKind::kMountOptions};
   RetainedRecord init_record_{&retained_memory(), RecordKind::kFuseConnection};
+  std::optional<std::string> inherited_init_ = init_record_.Inherit<std::string>();
   uint64_t& request_count_ = runtime_.metrics().GetValue("fuse_requests_total");
   std::function<void()> on_ready_;
   Future<Empty> is_attached_;  // The inherited open files may cause a notification earlier.
@@ -111,20 +74,18 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   std::unique_ptr<RequestSlots> slots_;
   std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
   size_t refresh_count_ = 0;                // Of the threads of this process that may be sending requests.
-  bool has_mapped_files_ = false;
-  uint64_t announcement_count_ = runtime_.GetRandom();  // A successor must not repeat an epoch.
-  LruCache<pid_t, ReaderState> readers_{kMaxReaderCount};
-  uint64_t private_read_id_ = 0;  // Of the last READ whose buffer lies in no mapping of a live file.
-  std::map<pid_t, std::list<BufferTask>> thread_tasks_;  // Oldest first. No list is empty.
-  std::map<pid_t, std::weak_ptr<Semaphore>> process_store_slots_;
-  std::multiset<pid_t> replying_thread_ids_;  // Of the deferred replies that no longer wait for stores.
-  uint64_t deferred_reply_count_ = 0;
-  std::set<uint64_t> unwritten_reply_numbers_;
-  WaitQueue reply_written_;
-  Semaphore store_slots_{kMaxBufferTaskCount};
-  Semaphore reply_slots_{kMaxBufferTaskCount};
-  TaskGroup buffer_tasks_;
-  TaskGroup page_saves_;
+};
+uint64_t private_read_id_ = 0;  // Of the last READ whose buffer lies in no mapping of a live file.
+std::map<pid_t, std::list<BufferTask>> thread_tasks_;  // Oldest first. No list is empty.
+std::map<pid_t, std::weak_ptr<Semaphore>> process_store_slots_;
+std::multiset<pid_t> replying_thread_ids_;  // Of the deferred replies that no longer wait for stores.
+uint64_t deferred_reply_count_ = 0;
+std::set<uint64_t> unwritten_reply_numbers_;
+WaitQueue reply_written_;
+Semaphore store_slots_{kMaxBufferTaskCount};
+Semaphore reply_slots_{kMaxBufferTaskCount};
+TaskGroup buffer_tasks_;
+TaskGroup page_saves_;
 };
 
 }  // namespace rowan

@@ -8,13 +8,12 @@ namespace rowan {
 
 void DeviceConnection::StartReceiving() {
   retained_memory().EnableErasure();
-  std::optional<std::string> init_message = init_record_.Inherit<std::string>();
-  if (init_message) Dispatch(*init_message);
+  if (inherited_init_) Dispatch(*inherited_init_);
   slots_ = std::make_unique<RequestSlots>(supervisor_.request_file(), /*receives_writes=*/!options().is_read_only);
   threads_ = std::make_unique<DeviceThreads>(runtime_, supervisor_.mount().device.get(), *slots_,
                                              static_cast<Handler&>(*this));
   for (RequestSlot* request : slots_->TakeInheritedSlots()) RepeatRequest(*request);
-  if (init_message) on_ready_();
+  if (inherited_init_) on_ready_();
   threads_->Start(/*has_permanent_thread=*/file_system().HasConcurrentLookups());
 }
 
@@ -71,11 +70,11 @@ void DeviceConnection::HandleRequest(RequestSlot& request) {
     }
     RequestSlot::FromMessage(found->second.message).is_interrupted = true;
   }
-  if (header.opcode == FUSE_INIT) init_record_.Store(std::string(request.GetMessage().data(), header.len));
-  if (const auto* const read = reinterpret_cast<const fuse_read_in*>(request.arguments);
-      header.opcode == FUSE_READ && (read->read_flags & FUSE_READ_LOCKOWNER) == 0) {
-    pinned_pages().RecordPageRead(header.nodeid, {read->offset, read->size});
-    if (has_mapped_files_) AnnounceMappedFiles(true);
+  if (header.opcode == FUSE_INIT) {
+    // The kernel drops the pages of a direct handle without a request, even pinned ones, so none may become dirty. The
+    // retained message tells a successor what has been negotiated.
+    if (!options().is_read_only) RemoveSharedMappingOffer(request.GetMessage());
+    init_record_.Store(std::string(request.GetMessage().data(), header.len));
   }
   Dispatch(request.GetMessage(), request.is_interrupted);
   if (header.opcode == FUSE_INIT) on_ready_();
@@ -90,7 +89,6 @@ void DeviceConnection::HandleDisconnection(int error_number) {
 void DeviceConnection::SendReply(const Request& request, std::span<const iovec> parts, BufferList data,
                                  bool is_immediate) {
   if (!threads_) return;  // The repeated INIT.
-  if (TryDeferReadReply(request, parts)) return;
   RequestSlot& slot = RequestSlot::FromMessage(request.message);
   if (is_immediate) return threads_->WriteReply(slot, parts);
   threads_->SendReply(slot, parts, std::move(data), requests().size());

@@ -38,16 +38,9 @@ Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, ByteRange whole_
   co_return data;
 }
 
-Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
+Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info) {
   const ByteRange range{static_cast<uint64_t>(offset), size};
-  PinnedPages& pinned_pages = connection().pinned_pages();
-  // Only a direct read has a lock owner. On a handle that uses the page cache, it has O_DIRECT.
-  std::optional<PinnedPages::Read> read;
-  if (file.lock_owner != 0) {
-    read = pinned_pages.BeginRead({fuse_req_ctx(request)->pid, node, range, /*may_be_asynchronous=*/true});
-  }
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, range));
-  if (read && !data.empty()) ROWAN_CO_RETURN_IF_ERROR(co_await pinned_pages.CheckRead(*read, data));
   co_return connection().ReplyWithData(request, data);
 }
 

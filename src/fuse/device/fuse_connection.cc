@@ -32,14 +32,6 @@ std::string CopySetAttributes(std::string_view request) {
   return message;
 }
 
-// The node whose attributes the kernel compares with those of the reply `parts`, or 0.
-uint64_t FindNodeOfAttributes(const fuse_in_header& header, std::span<const iovec> parts) {
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->error != 0) return 0;
-  if (header.opcode == FUSE_GETATTR) return header.nodeid;
-  const bool has_entry = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_LINK || header.opcode == FUSE_CREATE;
-  return has_entry ? static_cast<const fuse_entry_out*>(parts[1].iov_base)->nodeid : 0;
-}
-
 }  // namespace
 
 Status FuseConnection::Attach(MountedFileSystem& file_system, int descriptor) {
@@ -47,11 +39,6 @@ Status FuseConnection::Attach(MountedFileSystem& file_system, int descriptor) {
   fuse_lowlevel_ops operations = file_system_->GetOperations();
   operations.init = [](void* self, fuse_conn_info* connection) {
     static_cast<FuseConnection*>(self)->Negotiate(*connection);
-  };
-  operations.retrieve_reply = [](fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse_bufvec* data) {
-    static_cast<Future<size_t>*>(cookie)->Set(fuse_buf_size(data));
-    FromRequest(request).retrievals_.remove_if([](const Future<size_t>& result) { return result.is_set(); });
-    fuse_reply_none(request);
   };
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "rowan");
@@ -124,9 +111,6 @@ ssize_t FuseConnection::WriteReply(int descriptor, iovec* parts, int part_count,
 void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
   const auto found = requests_.find(id);
   if (found == requests_.end()) return;  // libfuse's own answer to an INTERRUPT.
-  const fuse_in_header& header = found->second.header;
-  pinned_pages_.RecordAttributeReply(FindNodeOfAttributes(header, parts));
-  if (header.opcode == FUSE_FSYNC) pinned_pages_.RecordReply(static_cast<pid_t>(header.pid));
   const auto entry = requests_.extract(found);
   const Request& request = entry.mapped();
   if (const auto patch = std::exchange(patch_next_reply_, nullptr)) patch(parts.back());
@@ -249,15 +233,6 @@ Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Sta
   const int error = ConvertToErrno(status->code);
   if (error == EIO) LogWarning("a request on {:?} failed with EIO: {}", options_.mount_point, *status);
   fuse_reply_err(request, error);
-}
-
-Task<size_t> FuseConnection::CountCachedBytes(uint64_t node, ByteRange page) {
-  Future<size_t>& result = retrievals_.emplace_back();
-  if (fuse_lowlevel_notify_retrieve(library_.get(), node, page.length, static_cast<off_t>(page.offset), &result) != 0) {
-    retrievals_.pop_back();
-    co_return 0;
-  }
-  co_return co_await result.Get();
 }
 
 }  // namespace rowan

@@ -8,12 +8,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
-#include <list>
-
 #include "fuse/device/directory_offsets.h"
 #include "fuse/device/interrupt_policy.h"
 #include "fuse/device/kernel.h"
-#include "fuse/device/pinned_pages.h"
 #include "fuse/device/removed_directories.h"
 #include "fuse/device/reply_deadline.h"
 #include "fuse/supervisor/mount_point.h"
@@ -75,7 +72,6 @@ class FuseConnection : public Kernel {
   // The node of each request in progress, in no particular order.
   std::vector<uint64_t> ListNodesOfRequests() const;
   std::shared_ptr<const WatchedReply> WatchCurrentReply() final;
-  Task<size_t> CountCachedBytes(uint64_t node, ByteRange page) override;
 
   Status ReplyWithData(fuse_req_t request, BufferList data);
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
@@ -94,7 +90,6 @@ class FuseConnection : public Kernel {
   virtual bool fails_inherited_requests() const = 0;
   RetainedMemory& retained_memory() const { return memory_; }
   DirectoryOffsets& directory_offsets() { return directory_offsets_; }
-  PinnedPages& pinned_pages() { return pinned_pages_; }
 
  protected:
   struct Request {
@@ -139,7 +134,6 @@ class FuseConnection : public Kernel {
   RetainedMemory& memory_;
   FuseOptions options_;
   DirectoryOffsets directory_offsets_{&memory_};
-  PinnedPages pinned_pages_{*this};
   RemovedDirectories removed_directories_{memory_, [this](uint64_t node) { return IsNodeCached(node); }};
   MountedFileSystem* file_system_ = nullptr;
   KernelFeatures kernel_features_;
@@ -149,8 +143,6 @@ class FuseConnection : public Kernel {
   std::function<void(const iovec&)> patch_next_reply_;
   BufferList next_reply_data_;
   std::optional<ReplyDeadline> reply_deadline_;
-  // The results of the RetrievePage calls in progress. libfuse refers to them by address until the kernel replies.
-  std::list<Future<size_t>> retrievals_;
   TaskGroup handlers_;
 };
 

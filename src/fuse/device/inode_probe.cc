@@ -85,13 +85,6 @@ std::optional<InodeStatus> InodeProbe::Refresh(std::string link) const {
   return status;
 }
 
-void InodeProbe::SyncFileSystem() const {
-  if (FindDeviceNumber(mount_point) != device_number) return;
-  const long descriptor = syscall(SYS_openat, AT_FDCWD, mount_point.c_str(), O_RDONLY | O_DIRECTORY);
-  syscall(SYS_syncfs, descriptor);
-  syscall(SYS_close, descriptor);
-}
-
 void InodeProbe::ReconfigureFileSystem() const {
   if (FindDeviceNumber(mount_point) != device_number) return;
   const long context = syscall(SYS_fspick, AT_FDCWD, mount_point.c_str(), 0);

@@ -2,7 +2,6 @@
 // of their machine, so they also run in the simulator. A handler's `current_task_context` is its request's id.
 #pragma once
 
-#include "base/buffer.h"
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/device/inode_probe.h"
 #include "fuse/device/kernel_features.h"
@@ -33,20 +32,12 @@ class Kernel {
   // Raises the kernel's file size to at least `size`. Unlike a reply with attributes, it zeroes no part of any page. It
   // does not suspend without `may_have_pages`, which says whether a page can be locked or dirty.
   virtual Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) = 0;
-  // How many bytes of the page lie within the kernel's file size; 0 if it is not cached. It waits for no kernel lock.
-  virtual Task<size_t> CountCachedBytes(uint64_t node, ByteRange page) = 0;
-
-  // Tells the host's other mounts whether a file of this one may have a shared writable mapping.
-  virtual void AnnounceMappedFiles(bool /*has_mapped_files*/) {}
-  // Returns true if no drop can lose the reply `data`: the buffer of `read` lies in no shared mapping of a live file,
-  // or `data` has been stored in that mapping. kInterrupted if the search for the buffer has timed out.
-  virtual Task<Result<bool>> SecureReadBuffer(DirectRead /*read*/, BufferList /*data*/) { co_return false; }
 
   // As in InodeProbe.
   virtual Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) = 0;
   virtual std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) = 0;
   virtual Task<std::optional<InodeStatus>> RefreshInode(uint64_t node, std::string link) = 0;
-  // Whether a request of `thread_id` comes from RefreshInode or SecureReadBuffer.
+  // Whether a request of `thread_id` comes from RefreshInode.
   virtual bool IsRefreshThread(pid_t thread_id) const = 0;
 };
 

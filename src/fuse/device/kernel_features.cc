@@ -41,6 +41,12 @@ unsigned KernelFeatures::GetRequestPageCount(unsigned page_limit) const {
   return (flags_ & FUSE_MAX_PAGES) != 0 ? std::min<unsigned>(page_limit, kMaxRequestPages) : kFixedRequestPageCount;
 }
 
+void RemoveSharedMappingOffer(std::span<char> init_request) {
+  if (!KernelFeatures({init_request.data(), init_request.size()}).AllowsSharedMappings()) return;
+  auto* const arguments = reinterpret_cast<fuse_init_in*>(init_request.data() + sizeof(fuse_in_header));
+  arguments->flags2 &= ~static_cast<uint32_t>(kDirectIoAllowMmapFlag >> 32);
+}
+
 bool ExpectsReply(uint32_t opcode) {
   return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_NOTIFY_REPLY &&
          opcode != FUSE_INTERRUPT;

@@ -36,6 +36,9 @@ class KernelFeatures {
   uint64_t flags_ = 0;
 };
 
+// Removes the offer that AllowsSharedMappings reports from the whole message `init_request`.
+void RemoveSharedMappingOffer(std::span<char> init_request);
+
 // From protocol 7.28 (Linux 4.20) on, an INTERRUPT has the id of its request, plus this bit.
 inline constexpr uint64_t kInterruptBit = 1;
 bool ExpectsReply(uint32_t opcode);

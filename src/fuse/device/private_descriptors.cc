@@ -76,12 +76,4 @@ void RunWithPrivateDescriptors(int device, const std::function<void()>& function
   });
 }
 
-void WriteWithPrivateDescriptors(int device, std::string_view reply) {
-  RunOnNewThread([&] {
-    KeepOnlyDevice(device);
-    syscall(SYS_write, device, reply.data(),
-            reply.size());  // It fails only if the request or the connection has ended.
-  });
-}
-
 }  // namespace rowan

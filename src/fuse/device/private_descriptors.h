@@ -5,14 +5,11 @@
 #pragma once
 
 #include <functional>
-#include <string_view>
 
 namespace rowan {
 
 // Runs `function` on a new thread, and waits for it. Apart from the standard streams, that thread has only the
 // descriptor `device`, which there refers to a clone of the FUSE device. A negative `device` means none.
 void RunWithPrivateDescriptors(int device, const std::function<void()>& function);
-// Writes `reply` in the same way, but to `device` itself, because a clone does not have its requests.
-void WriteWithPrivateDescriptors(int device, std::string_view reply);
 
 }  // namespace rowan

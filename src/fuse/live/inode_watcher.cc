@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include "fuse/caller/caller.h"
 #include "lease/lease_keys.h"
 
 namespace rowan {
@@ -23,23 +22,10 @@ constexpr Duration kMinRetryDelay = 1ms;
 // A grant is refused if it has crossed a revocation, and also until the first renewal of this host's leases.
 constexpr Duration kMaxRefreshRetryDelay = 4ms;
 constexpr Duration kMaxOpenRetryDelay = 128ms;
-// Less than the time from the end of a lease on this host to its end on the leader.
-constexpr Duration kGuardInterval = 100ms;
-// After a change of the data. A fault in a guarded file gets SIGBUS if an outage exceeds the I/O timeout.
-constexpr Duration kGuardDuration = 5s;
 constexpr Duration kOpenRetryPause = 5s;
-// For the result of an own commit that a poll's answer has overtaken.
-constexpr Duration kOwnResultTimeout = 250ms;
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
-}
-
-// The version also advances with attributes and links. Unlike a write, `touch` sets the access time too.
-bool HasNewerData(const Attributes& attributes, const Attributes& previous) {
-  return previous.content_version && attributes.content_version > previous.content_version &&
-         (attributes.size != previous.size || (attributes.modification_time != previous.modification_time &&
-                                               attributes.access_time == previous.access_time));
 }
 
 // Whether `attributes` lack no change that preceded the grant of `cover`.
@@ -53,8 +39,7 @@ bool IncludesCover(const Attributes& attributes, const Attributes& cover, InodeW
 InodeWatcher::Usage InodeWatcher::Usage::FromOpenFlags(int flags) {
   // The kernel derives the position after an append from its own size.
   return {.is_readable = (flags & O_ACCMODE) != O_WRONLY || (flags & O_APPEND) != 0,
-          .is_writable = (flags & O_ACCMODE) != O_RDONLY,
-          .is_executed = GetRequiredBits(flags) == S_IXOTH};
+          .is_writable = (flags & O_ACCMODE) != O_RDONLY};
 }
 
 InodeWatcher::Usage InodeWatcher::OpenInode::GetUsage() const {
@@ -75,13 +60,11 @@ void InodeWatcher::OpenInode::RecordAttributes(const Attributes& attributes) {
   if (attributes.content_version > newest_attributes.content_version) newest_attributes = attributes;
 }
 
-InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel,
-                           PageDropper drop_pages)
+InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel)
     : runtime_(runtime),
       client_(client),
       uses_leases_(uses_leases),
       update_kernel_(std::move(update_kernel)),
-      drop_pages_(std::move(drop_pages)),
       session_(client.session()),
       repayment_times_(kMaxDelayedInodeCount),
       refresh_slots_(kMaxRefreshCount) {}
@@ -197,29 +180,8 @@ Task<> InodeWatcher::RecordAppend(InodeId id, uint64_t handle) {
   if (!was_readable) co_await RefreshInodes(inodes);
 }
 
-bool InodeWatcher::IsGuarded(const OpenInode& inode) const {
-  const Usage usage = inode.GetUsage();
-  return runtime_.Now() < inode.guard_end_time && usage.is_readable && !usage.is_writable && CanWatch() &&
-         !std::ranges::all_of(inode.handles, [](const auto& entry) { return entry.second.is_executed; });
-}
-
-Task<Status> InodeWatcher::PreparePageRead(InodeId id) {
-  const auto found = inodes_.find(id);
-  if (found == inodes_.end() || !IsGuarded(*found->second) || FindCover(id, {.is_readable = true})) co_return Status{};
-  co_return (co_await AcquireWatch(id, {.is_readable = true}, kMaxOpenRetryDelay)).status();
-}
-
-Task<> InodeWatcher::GuardPages(SharedInode inode) {
-  const absl::Cleanup finish = [&] { inode->has_guard_task = false; };
-  while (!inode->handles.empty() && runtime_.Now() < inode->guard_end_time) {
-    if (IsGuarded(*inode) && !FindCover(inode->inode, {.is_readable = true})) co_await drop_pages_(inode->inode);
-    co_await runtime_.Sleep(kGuardInterval);
-  }
-}
-
 Task<Status> InodeWatcher::RunChange(InodeId id, Task<Status> change) {
   absl::Cleanup on_failure = [&] {
-    client_.reader().own_commits().ForgetVersions();
     if (const auto found = inodes_.find(id); found != inodes_.end()) RequestRefresh(found->second);
   };
   const Status status = co_await change;
@@ -403,24 +365,12 @@ Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
   } else {
     attributes = co_await reader.PeekAttributes(query);
   }
-  // The version of a commit without a result would count as another host's, and cause a drop of the pages.
-  if (attributes && usage.is_readable && usage.is_writable && !CanWatch()) {
-    const TimePoint deadline = runtime_.Now() + kOwnResultTimeout;
-    while (reader.own_commits().HasPendingResult(attributes->content_version) && runtime_.Now() < deadline) {
-      co_await runtime_.Sleep(kMinRetryDelay);
-    }
-  }
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage);
-  const bool has_changed = HasNewerData(*attributes, inode.newest_attributes);
   inode.update_attributes = *attributes;
   inode.update_number = ++update_count_;
   inode.RecordAttributes(*attributes);
   co_await update_kernel_(*attributes, usage.is_readable);
-  if (has_changed && usage.is_readable && !usage.is_writable) {
-    inode.guard_end_time = runtime_.Now() + kGuardDuration;
-    if (!std::exchange(inode.has_guard_task, true)) refreshes_.Spawn(GuardPages(shared_inode));
-  }
   // A mutation of this host may have returned the lease meanwhile.
   co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);
 }

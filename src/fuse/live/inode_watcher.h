@@ -5,10 +5,6 @@
 // precedes any other host's change. A revocation is acknowledged only after a *refresh*, which acquires a watch and
 // updates the kernel. So another host's change returns only once the kernel has it. An inode that cannot be covered,
 // as without leases or before feature version 4, is polled.
-//
-// A file that this host only reads, and whose data has changed in the last seconds, is *guarded*: it keeps no pages
-// without a watch, unless only execve has opened it. Other files keep theirs, so that running programs outlast an
-// outage, and no dirty or pinned page is dropped.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,14 +27,11 @@ class InodeWatcher final : public ExternalCache {
 
     bool is_readable = false;  // Its size and pages, and not only its permissions. Also true for an appender.
     bool is_writable = false;
-    bool is_executed = false;  // Of one handle.
   };
   // Gives the kernel the permissions of `attributes`, and with `includes_content` also the size and current pages.
   using KernelUpdater = std::function<Task<>(Attributes attributes, bool includes_content)>;
-  using PageDropper = std::function<Task<>(InodeId)>;
 
-  InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel,
-               PageDropper drop_pages);
+  InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel);
 
   // Nothing is refreshed before Start or after Stop.
   void Start();
@@ -55,8 +48,6 @@ class InodeWatcher final : public ExternalCache {
   void RemoveHandle(InodeId inode, uint64_t handle);
   // Call it after an append. A handle without O_APPEND at its open uses the kernel's size from then on.
   Task<> RecordAppend(InodeId inode, uint64_t handle);
-  // Call it before the kernel's read of pages.
-  Task<Status> PreparePageRead(InodeId inode);
   // Call it after this host's mutation, which may have returned the lease that covered an inode. No path leads to
   // `removed_inode`, so its permissions can wait for the sweep.
   Task<> ReplaceReturnedLeases(InodeId removed_inode = {});
@@ -96,8 +87,6 @@ class InodeWatcher final : public ExternalCache {
     std::map<uint64_t, Usage> handles;
     bool is_covered = false;
     bool is_refreshing = false;
-    bool has_guard_task = false;
-    TimePoint guard_end_time = TimePoint::min();
     // A refresh satisfies the requests that preceded its start.
     uint64_t request_count = 0;
     uint64_t satisfied_request_count = 0;
@@ -125,8 +114,6 @@ class InodeWatcher final : public ExternalCache {
   Task<> RunRefreshes(SharedInode inode);
   // Returns whether the inode is covered, unless a revocation has arrived meanwhile.
   Task<bool> Refresh(const SharedInode& inode);
-  bool IsGuarded(const OpenInode& inode) const;
-  Task<> GuardPages(SharedInode inode);
   Task<> RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,
                            std::function<void()> invalidate_permissions);
   Task<> SweepInodes();
@@ -135,7 +122,6 @@ class InodeWatcher final : public ExternalCache {
   VolumeClient& client_;
   const bool uses_leases_;
   KernelUpdater update_kernel_;
-  PageDropper drop_pages_;
   bool is_running_ = false;
   uint64_t update_count_ = 0;
   SessionId session_;  // Of the watches.

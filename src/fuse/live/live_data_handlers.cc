@@ -1,12 +1,10 @@
 // The handlers of LiveFileSystem that read or change the data of open files.
 #include <linux/falloc.h>
-#include <unistd.h>
 
 #include <cerrno>
 
 #include "base/log.h"
 #include "client/session/large_allocation.h"
-#include "client/session/masked_write.h"
 #include "fuse/live/live_file_system.h"
 #include "rpc/schema/extents_checksum.h"
 
@@ -17,23 +15,6 @@ namespace {
 constexpr uint64_t kMaxCopyBytes = kGiB;
 // RWF_NOAPPEND, which is newer than Debian 12's headers.
 constexpr int kNoAppendFlag = 0x20;
-
-// The range of the call that has sent `write`. Empty, for the whole file, if that call may have other parts.
-Task<ByteRange> FindCallRange(CallerInspector& inspector, CallPart write) {
-  const SystemCall call = co_await inspector.FindSystemCall(write.thread_id, WaitingRequest::kTransfer);
-  const bool is_whole_call = call.kind == CallKind::kWrite && !call.is_vectored && call.count == write.range.length;
-  co_return is_whole_call ? write.range : ByteRange();
-}
-
-// Any process that maps the file can use the page that `thread_id` faults in, without a request of its own.
-Task<bool> MayBeMappedForWriting(CallerInspector& inspector, pid_t thread_id, const OpenFile& file, uint64_t node) {
-  if (co_await inspector.MayHaveSharedWritableMapping(thread_id, node)) co_return true;
-  for (const pid_t process_id : file.ListLockingProcesses()) {
-    if (process_id == thread_id || inspector.HasExited(process_id)) continue;
-    if (co_await inspector.MayHaveSharedWritableMapping(process_id, node)) co_return true;
-  }
-  co_return false;
-}
 
 }  // namespace
 
@@ -46,16 +27,6 @@ void LiveFileSystem::StartServing() {
                        [this](InodeId inode, ByteRange range) { return ReadFully(inode.value(), range); });
   if (connection().is_resuming()) split_reads_->ExpectUnknownFirstParts();
   split_writes_.emplace(inspector(), *client_.retained_memory(), request_page_count);
-}
-
-Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {
-  return baselines_.RecordExtension(
-      InodeId(node), std::bind_front(&FuseConnection::CountCachedBytes, &connection(), nodes_.GetNode(InodeId(node))));
-}
-
-bool LiveFileSystem::MayHaveDirtyPages(fuse_ino_t node) const {
-  const auto file = FindOpenFile(node);
-  return file && file->is_page_cached() && file->has_writable_handles();
 }
 
 Task<Result<Attributes>> LiveFileSystem::GetPrivileges(InodeId inode) {
@@ -97,112 +68,51 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
     }
     co_return MakeError(ErrorCode::kNotSupported);
   }
-  const PinnedPages::Read read = connection().pinned_pages().BeginRead(
-      {part.thread_id, nodes_.GetNode(part.inode), part.range, (part.open_flags & O_DIRECT) != 0});
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
                                                                           : ReadFully(part.inode.value(), part.range)));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
   if (!data.empty()) {
     co_await page_cache_.PrepareReadReply(part.inode, part.range.offset + data.size());
-    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.DropPagesOlderThanRead(
-        part.inode, {part.range.offset, data.size()},
-        [&] { return baselines_.ListChangedPages(part.inode, part.range.offset, data); }));
-  }
-  // An execve reads into kernel memory, and on old kernels it blocks the inspection.
-  if (!data.empty() && !part.IsOfExecutedProgram()) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await connection().pinned_pages().CheckRead(read, data));
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.DropPagesOlderThanRead(part.inode, part.range.offset));
   }
   co_return connection().ReplyWithData(request, data);
 }
 
 Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
-  const auto [thread_id, inode, handle, range, open_flags] = part;
-  const auto open_file = FindOpenFile(inode.value());
-  if (open_file) {
-    if (!connection().IsRefreshThread(thread_id)) open_file->RecordPageFault(thread_id, handle);
-    open_file->MarkPageCached();
-    if (open_file->needs_mapping_lock() &&
-        co_await MayBeMappedForWriting(inspector(), thread_id, *open_file, nodes_.GetNode(inode))) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
-    }
-    if (open_file->has_writable_handles()) {
-      connection().pinned_pages().AddFile(nodes_.GetNode(inode));
-      co_await baselines_.PrepareRead(inode, range);
-    }
-  }
-  ROWAN_CO_RETURN_IF_ERROR(co_await watcher_.PreparePageRead(inode));
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data,
-                            co_await page_cache_.ReadPages(part, ReadFully(inode.value(), range)));
-  if (open_file) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
-  // The kernel drops all pages at each mmap, so no page that precedes the first writable handle can become dirty.
-  if (open_file && open_file->has_writable_handles()) {
-    baselines_.RecordRead(inode, range, data);
-  }
+                            co_await page_cache_.ReadPages(part, ReadFully(part.inode.value(), part.range)));
+  if (const auto open_file = FindOpenFile(part.inode.value())) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
   co_return connection().ReplyWithData(request, data);
 }
 
 Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {
-  // The invalidation writes the dirty pages, which would otherwise be reported as holes.
-  if (MayHaveDirtyPages(node)) co_await InvalidatePages(node);
   std::ignore = co_await client_.Flush(InodeId(node));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   co_return co_await FileSystem::Seek(request, node, offset, whence, file);
-}
-
-Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
-  const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
-  write.keeps_size = client_.feature_version() >= kFeatureVersion4;
-  Status status = co_await file.Flush();
-  if (status.ok()) {
-    status = co_await WriteMaskedBytes(client_, write, data, mask);
-  }
-  if (status.ok()) {
-    baselines_.RecordWrite(write.inode, write.offset, data.view());
-  } else {
-    baselines_.RecordFailedWrite(write.inode, write.offset, mask);
-    file.RecordPageWriteError(status.code);
-  }
-  co_return status;
 }
 
 Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
                                    fuse_file_info file) {
   const CallPart part{
       fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}, file.flags};
-  WriteData write{.inode = part.inode, .offset = part.range.offset};
-  // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
-  if (file.writepage) {
-    connection().pinned_pages().RecordWriteBack(nodes_.GetNode(part.inode), part.range);
-    const auto open_file = FindOpenFile(node);
-    ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
-  } else {
-    write.is_append = (file.flags & O_APPEND) != 0;
-    // The kernel has dropped the pages of the call's range before it has sent this request.
-    const bool has_dropped_pages = page_cache_.MayHaveMappedPages(part.inode, write.offset);
-    if (has_dropped_pages) connection().pinned_pages().RecordDrop(nodes_.GetNode(part.inode), part.range);
-    if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
-      hidden_writers_.RecordWrite(part.inode, file.lock_owner);
-    }
-    ByteRange call_range;
-    if (has_dropped_pages) {
-      call_range = co_await FindCallRange(inspector(), part);
-      connection().pinned_pages().RecordDrop(nodes_.GetNode(part.inode), call_range);
-    }
-    co_await kernel_permissions_.WaitForUpdate(part.inode);
-    Caller caller = GetCaller(request);
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
-    ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));
-    const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0 && !write.removes_capabilities;
-    const uint64_t update_count = watcher_.update_count();
-    const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part, write, is_deferred);
-    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
-        part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
-    if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
-    watcher_.WatchWriteReply(connection(), part.inode, part.range.offset + part.range.length, update_count);
-    if (has_dropped_pages || page_cache_.MayHaveMappedPages(part.inode, write.offset)) {
-      connection().pinned_pages().RecordDroppingReply(nodes_.GetNode(part.inode), call_range, part.thread_id);
-    }
+  WriteData write{.inode = part.inode, .offset = part.range.offset, .is_append = (file.flags & O_APPEND) != 0};
+  if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
+    hidden_writers_.RecordWrite(part.inode, file.lock_owner);
   }
+  co_await kernel_permissions_.WaitForUpdate(part.inode);
+  Caller caller = GetCaller(request);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
+  ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));
+  const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0 && !write.removes_capabilities;
+  const uint64_t update_count = watcher_.update_count();
+  const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part, write, is_deferred);
+  const auto change = [&]() -> Task<Status> {
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await (split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
+    co_return write.clears_privilege_bits ? co_await RemoveSetgid(request, part.inode) : Status{};
+  };
+  ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(part, change()));
+  watcher_.WatchWriteReply(connection(), part.inode, part.range.offset + part.range.length, update_count);
   fuse_reply_write(request, part.range.length);
   co_return Status{};
 }
@@ -300,14 +210,10 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckLargeAllocation(client_, allocation.inode, allocation.range));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(allocation.clears_privilege_bits, co_await RemovePrivileges(request, allocation.inode));
-  if (allocation.extends_size) co_await RecordExtension(node);
-  const auto open_file = FindOpenFile(node);
   ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
   if (allocation.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, allocation.inode));
-  // The kernel would zero a part of a page in place, which would then differ from its baseline.
-  if (allocation.punches_hole && open_file->is_page_cached()) {
-    co_await InvalidatePages(node, allocation.range);
-  }
+  // The kernel would zero a part of a page in place, which a pipe may still reference.
+  if (allocation.punches_hole) co_await page_cache_.DropAllPages(allocation.inode);
   page_cache_.RecordAllocation(allocation.inode, length, (mode & FALLOC_FL_PUNCH_HOLE) != 0);
   if (allocation.extends_size) co_await page_cache_.PrepareExtension(allocation.inode, offset + length);
   co_return ReplySuccess(request);
@@ -321,21 +227,6 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
                  .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                  .target_inode = InodeId(target),
                  .target_offset = static_cast<uint64_t>(target_offset)};
-  // After a copy the kernel discards its first and last page, with any store to their other bytes. After EOPNOTSUPP it
-  // copies by writes instead.
-  const auto may_discard_stores = [&](uint64_t copied_bytes) {
-    const auto is_in_mapped_page = [&](uint64_t offset) {
-      return offset % getpagesize() != 0 && page_cache_.MayHaveMappedPages(copy.target_inode, offset);
-    };
-    return copied_bytes > 0 &&
-           (is_in_mapped_page(copy.target_offset) || is_in_mapped_page(copy.target_offset + copied_bytes));
-  };
-  // Those writes take the kernel's pages and size of the source, which may lack another host's write.
-  const auto fall_back_to_writes = [&]() -> Task<Status> {
-    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshOutdatedFile(copy.source_inode));
-    co_return ReplyError(request, EOPNOTSUPP);
-  };
-  if (may_discard_stores(copy.source_range.length)) co_return co_await fall_back_to_writes();
   const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
@@ -343,17 +234,11 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
   target_file->RecordResult(result);
   co_await watcher_.ReplaceReturnedLeases();
-  if (result.range.length > 0) {
-    co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
-  }
   if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
   // The kernel ends a copy at the size that it last saw, without a request.
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
-  // A page has been read meanwhile, or the source has ended early. The writes then repeat the same bytes.
-  if (may_discard_stores(result.range.length)) co_return co_await fall_back_to_writes();
-  if (result.range.length > 0 && page_cache_.MayHaveMappedPages(copy.target_inode, copy.target_offset)) {
-    connection().pinned_pages().RecordDroppingReply(
-        nodes_.GetNode(copy.target_inode), {copy.target_offset, result.range.length}, fuse_req_ctx(request)->pid);
+  if (result.range.length > 0) {
+    co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
   }
   watcher_.WatchWriteReply(connection(), copy.target_inode, target_offset + result.range.length, update_count);
   fuse_reply_write(request, result.range.length);

@@ -93,7 +93,6 @@ void LiveFileSystem::InheritOpenFiles() {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
       kernel_permissions_.AddHandle(file->inode(), handle);
       watcher_.AddHandle(file->inode(), handle, {.is_readable = true, .is_writable = is_writable});
-      if (is_writable) connection().pinned_pages().AddFile(nodes_.GetNode(file->inode()));
     }
     if (connection().fails_inherited_requests() && file->has_handles()) {
       file->RecordFailure(UnfinishedCause::kWriteFailed);
@@ -326,11 +325,7 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
     file->RecordFailure(UnfinishedCause::kWriterKilled);
   }
   co_await file->RemoveHandle(handle);
-  if (!file->has_writable_handles()) {
-    hidden_writers_.ForgetFile(inode);
-    baselines_.ForgetFile(inode);
-    connection().pinned_pages().RemoveFile(nodes_.GetNode(inode));
-  }
+  if (!file->has_writable_handles()) hidden_writers_.ForgetFile(inode);
   ForgetFileIfClosed(*file);
 }
 
@@ -394,26 +389,16 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
   const auto open_file = FindOpenFile(node);
   const auto waiter = std::make_shared<LockWaiters::Waiter>(waits ? fuse_req_ctx(request)->pid : 0, lock.owner);
   const auto registration = lock_waiters_.AddWaiter(handle, waiter);
-  // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
-  // holder's changes are in the mapping once a lock is granted.
-  if (lock.type != LockType::kExclusive && open_file->is_page_cached()) {
-    co_await InvalidatePages(node);
-  }
   bool needs_inspection = !lock.is_flock && waiter->thread_id != 0;
   while (true) {
     if (waiter->is_descriptor_closed && lock.type != LockType::kUnlocked) co_return ReplyError(request, EBADF);
     const Status status = co_await open_file->SetLock(lock, handle);
-    if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
-      co_await InvalidatePages(node);
-    }
-    // The kernel crops the write-back of a page to its own size, and raises SIGBUS beyond that.
+    // Mappings and splices show the previous holder's changes once a lock is granted.
+    if (status.ok() && lock.type != LockType::kUnlocked) co_await page_cache_.DropAllPages(InodeId(node));
     if (status.ok() && lock.type != LockType::kUnlocked && watcher_.MayHaveOutdatedContent(InodeId(node))) {
       ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(InodeId(node)));
     }
-    if (status.ok()) {
-      connection().pinned_pages().RecordReply(fuse_req_ctx(request)->pid);
-      co_return ReplySuccess(request);
-    }
+    if (status.ok()) co_return ReplySuccess(request);
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
     // The descriptor's FLUSH may have preceded this request, or have gone to a predecessor.
     if (std::exchange(needs_inspection, false)) {

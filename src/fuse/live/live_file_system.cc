@@ -16,8 +16,6 @@ namespace {
 
 static_assert(kRootInode.value() == FUSE_ROOT_ID);
 
-uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
-
 void WatchReply(InodeWatcher& watcher, Kernel& kernel, KernelPermissions& permissions, const Attributes& attributes,
                 uint64_t start_update_count) {
   watcher.WatchMutationReply(kernel, attributes, start_update_count,
@@ -34,16 +32,10 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       snapshots_(snapshots),
       allows_split_io_(options.allows_split_io),
       watcher_(connection.runtime(), client, options.can_hold_leases,
-               std::bind_front(&LiveFileSystem::UpdateKernel, this),
-               [this](InodeId inode) { return page_cache_.DropAllPages(inode); }),
+               std::bind_front(&LiveFileSystem::UpdateKernel, this)),
       kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache, watcher_),
-      baselines_(connection.runtime(), *client.retained_memory(), getpagesize(),
-                 options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
-                 [&connection, nodes](InodeId inode, ByteRange range) {
-                   return connection.InvalidateContent(nodes.GetNode(inode), range);
-                 }),
       page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this), client.retained_memory(),
-                  std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_), &client.reader()),
+                  std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_)),
       moved_directories_(connection.runtime(), connection.inspector()),
       pending_truncations_(connection.runtime(), *client.retained_memory()),
       kernel_permissions_(connection, nodes, client),
@@ -299,8 +291,6 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   if (write_pauses_.RecordCheck(attributes.inode, thread_id)) {
     kernel_permissions_.RecordUndisturbedCheck(attributes.inode);
   }
-  // Programs take a file without blocks for one hole.
-  if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
   // A path shows the same blocks on every host.
   if (!is_by_path) {
     attributes.allocated_bytes =
@@ -329,10 +319,6 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (has(FUSE_SET_ATTR_MTIME) && !has(FUSE_SET_ATTR_MTIME_NOW)) {
     change.modification_time = ConvertToWallTime(values.st_mtim);
   }
-  // The later write of a dirty page would replace the time. During a truncation the kernel writes no page.
-  if (has(FUSE_SET_ATTR_MTIME) && !change.size && MayHaveDirtyPages(node)) {
-    co_await InvalidatePages(node);
-  }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
   const auto size_change = page_cache_.BeginSizeChange(change.size ? change.inode : InodeId());
@@ -351,7 +337,6 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
       ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
     }
     if (change.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));
-    co_await RecordExtension(node);
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);
   }
   Attributes attributes = unchanged_file.value_or(Attributes{});
@@ -370,7 +355,6 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
   page_cache_.AdoptNewerAttributes(attributes);
   page_cache_.RecordExactSize(attributes);
-  if (change.size) connection().pinned_pages().RecordDrop(nodes_.GetNode(change.inode));
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 
@@ -450,8 +434,6 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
   const XattrMode mode = (flags & XATTR_CREATE) != 0    ? XattrMode::kCreate
                          : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
                                                         : XattrMode::kSet;
-  // The later write of a dirty page would remove the capabilities.
-  if (name == kCapabilityXattrName && MayHaveDirtyPages(node)) co_await InvalidatePages(node);
   co_return co_await MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode,
                                                       /*clears_setgid=*/(flags & kKeepsSetgidXattrFlag) == 0});
 }

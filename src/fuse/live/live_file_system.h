@@ -22,7 +22,6 @@
 #include "fuse/live/split_reads.h"
 #include "fuse/live/split_writes.h"
 #include "fuse/live/write_pauses.h"
-#include "fuse/page_cache/page_baselines.h"
 #include "fuse/page_cache/page_cache.h"
 
 namespace rowan {
@@ -144,12 +143,6 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> CheckSambaTruncation(fuse_ino_t node, pid_t thread_id, uint64_t size);
 
   // Data: live_data_handlers.cc.
-  Task<> RecordExtension(fuse_ino_t node);
-  // As Kernel::InvalidateContent.
-  Task<> InvalidatePages(fuse_ino_t node, ByteRange range = {}) {
-    return connection().InvalidateContent(nodes_.GetNode(InodeId(node)), range);
-  }
-  bool MayHaveDirtyPages(fuse_ino_t node) const;
   // The attributes by which a change of data removes privileges. Those of an open file may be as old as its open.
   Task<Result<Attributes>> GetPrivileges(InodeId inode);
   // As PrivilegeRemover::PrepareChange.
@@ -164,7 +157,6 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> WriteDirectly(CallPart part, WriteData write, bool is_deferred, Buffer data);
   // For a write whose offset may be the kernel's size. kConflict unless it is certain to be the end of the file.
   Task<Status> WriteHiddenCallAtEnd(pid_t thread_id, WriteData write, bool is_deferred, Buffer data);
-  Task<Status> WritePages(OpenFile& file, WriteData write, Buffer data);
   Task<Status> CheckQuota(InodeId inode, uint64_t length);
   Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
   Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
@@ -179,7 +171,6 @@ class LiveFileSystem final : public FileSystem {
   bool was_change_refused_ = false;
   InodeWatcher watcher_;
   KernelCache kernel_cache_;
-  PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
   MovedDirectories moved_directories_;
   PendingTruncations pending_truncations_;

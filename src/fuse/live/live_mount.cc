@@ -12,8 +12,6 @@ namespace {
 
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
 constexpr unsigned kFixedPageLimit = 256;
-// With less, the pages of one read could be evicted before their first use.
-constexpr uint64_t kMinMappingMemoryBytes = 16 * kMiB;
 
 // Returns the limit on the pages of one request. It is fixed before Linux 6.13, and only root can raise it.
 unsigned RaisePageLimit() {
@@ -28,9 +26,6 @@ void StartServing(VolumeTable& volumes, const FuseConnection& connection) {
   volumes.StartServing();
   if (const unsigned page_count = connection.GetRequestPageCount(); page_count < kMaxRequestPages) {
     LogInfo("the kernel splits reads and writes after {} pages; the mount joins their parts", page_count);
-  }
-  if (!connection.kernel_features().AllowsSharedMappings()) {
-    LogWarning("mmap with MAP_SHARED fails with ENODEV on this live mount: it needs Linux 6.6 or later");
   }
 }
 
@@ -99,10 +94,6 @@ Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeC
 
 Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClientOptions client_options,
                             LiveMountOptions options, SupervisorLink& supervisor) {
-  if (options.mapping_memory_bytes && *options.mapping_memory_bytes < kMinMappingMemoryBytes) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "--mapping-memory of {} bytes is below the minimum of {} MiB",
-                        *options.mapping_memory_bytes, kMinMappingMemoryBytes / kMiB);
-  }
   if (options.has_all_volumes && !supervisor.is_resuming()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await pool.Call(ListGrantedVolumesRequest{}));
   }
@@ -112,6 +103,7 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
   page_limit_record.Store(page_limit);
   DeviceConnection connection(runtime, supervisor, {options, LiveFileSystem::kCapabilities, page_limit});
+  ROWAN_CO_RETURN_IF_ERROR(connection.CheckInheritedConnection());
   client_options.refreshes_grant = supervisor.is_taking_over();
   RoutingFileSystem file_system(connection, pool, options, std::move(client_options));
   VolumeTable& volumes = file_system.volumes();

@@ -1,7 +1,6 @@
 // Mounts a file volume, a snapshot of one, or all granted file volumes, through FUSE.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "client/volume_client.h"
@@ -27,8 +26,6 @@ struct LiveMountOptions : MountOptions {
   // such threads cannot be told apart, so two that share an open file could get torn reads. Turn it on for a mount in
   // a container that cannot join the host's namespace (journal/old-kernels.md).
   bool allows_split_io = false;
-  // Bounds the copies of mapped pages: see PageBaselines. By default an eighth of the machine's memory.
-  std::optional<uint64_t> mapping_memory_bytes;
   bool can_hold_leases = true;  // ServeLiveMount sets it from the pool's options.
 };
 

@@ -19,11 +19,6 @@ constexpr Duration kMaxFinishDelay = 5ms;
 // A file that is reopened at once keeps a mark of up to this age, which saves a commit. An older mark must end, or a
 // drain could never stop that writer.
 constexpr Duration kMaxContinuedMarkAge = 100ms;
-// The other host may be waiting for a lock of this one.
-constexpr Duration kMappingLockTimeout = 30s;
-// A host with an exclusive lock gets this long to map the file first, because it would wait for this one with that
-// lock.
-constexpr Duration kMaxMappingDeferral = 3s;
 // The writes of a copy over SMB are multiples of this size, except for the last one.
 constexpr uint64_t kSmbCopyAlignmentBytes = 64 * kKiB;
 // Plus a process id. The kernel's lock owners are pseudorandom.
@@ -49,7 +44,6 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     : OpenFile(kernel, client, record.Load<State>().inode) {
   state_ = record.Load<State>();
   record_ = std::move(record);
-  is_page_cached_ = true;
   for (const auto& [handle, is_writable] : state_.handles) {
     if (!is_writable) continue;
     for (const pid_t thread_id : state_.writers.mapper_thread_ids) unclosed_writers_.AddMapper(thread_id, handle);
@@ -463,7 +457,7 @@ Task<std::optional<Status>> OpenFile::AddLock(FileLock lock, uint64_t handle) {
   }
   state_.lock_handles[holder] = handle;
   RetainState();
-  const Status status = co_await CommitLock(lock);
+  const Status status = (co_await client_.Mutate(rowan::SetLock{inode(), lock})).status();
   if (status.ok()) lock_changed_.NotifyAll();
   if (status.code == ErrorCode::kWouldBlock || status.code == ErrorCode::kNoSpace) {
     state_.lock_ranges = std::move(previous_ranges);
@@ -506,33 +500,6 @@ std::set<pid_t> OpenFile::ListLockingProcesses() const {
   return process_ids;
 }
 
-Task<Status> OpenFile::CommitLock(FileLock lock) {
-  // An unlock that fails or is cancelled may still apply.
-  if (lock.type == LockType::kUnlocked) held_lock_type_ = LockType::kUnlocked;
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(rowan::SetLock{inode(), lock}));
-  held_lock_type_ = result.held_lock_type;
-  co_return Status{};
-}
-
-Task<Status> OpenFile::AcquireMappingLock() {
-  const TimePoint deadline = runtime_.Now() + kMappingLockTimeout;
-  const TimePoint deferral_deadline = runtime_.Now() + kMaxMappingDeferral;
-  while (true) {
-    const bool is_deferring = runtime_.Now() < deferral_deadline;
-    const FileLock lock{.type = LockType::kMapping, .owner = is_deferring ? kDeferringMappingOwner : 0};
-    {
-      const auto permit = co_await lock_mutex_.Acquire();
-      const Status status = needs_mapping_lock() ? co_await CommitLock(lock) : Status{};
-      if (status.code != ErrorCode::kWouldBlock) co_return status;
-    }
-    const auto is_overdue = [&] { return runtime_.Now() > deadline; };
-    const Status status = co_await WaitForLock(
-        lock, [&] { return !needs_mapping_lock() || runtime_.Now() > (is_deferring ? deferral_deadline : deadline); });
-    if (is_overdue()) co_return MakeError(ErrorCode::kIoError, "another host has locked and mapped inode {}", inode());
-    if (status.code != ErrorCode::kInterrupted) ROWAN_CO_RETURN_IF_ERROR(status);
-  }
-}
-
 Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
   if (lock_mutex_.available() == 0) const auto permit = co_await lock_mutex_.Acquire();
   co_return co_await client_.reader().RunQuery(TestLockQuery{inode(), client_.session(), lock});
@@ -552,7 +519,7 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
     co_await WaitUntil(runtime_, lock_changed_, runtime_.Now() + interval / 2 + runtime_.GetRandomDuration(interval));
     if (is_interrupted()) co_return MakeError(ErrorCode::kInterrupted);
     // After a failure all waiters poll, so that their timeouts do not add up.
-    if (!is_poller && lock.type != LockType::kMapping && failed_poll_count_ == failed_poll_count &&
+    if (!is_poller && failed_poll_count_ == failed_poll_count &&
         !state_.lock_handles.contains({lock.owner, lock.is_flock})) {
       is_poller = polled_locks_.insert(key).second;
       if (!is_poller) continue;
@@ -601,7 +568,7 @@ Task<Status> OpenFile::TryUnlocks() {
   while (has_pending_unlocks()) {
     const FileLock unlock = state_.pending_unlocks.front();
     std::ignore = co_await Flush();  // As in AddLock.
-    const Status status = co_await CommitLock(unlock);
+    const Status status = (co_await client_.Mutate(rowan::SetLock{inode(), unlock})).status();
     const bool is_unlocked = status.ok() || (status.code == ErrorCode::kStale && !IsVolumeDeleted(status));
     // An unlock that would split a range beyond the limit on locks has failed for good.
     const bool is_refused = status.code == ErrorCode::kNoSpace && unlock.first_offset > 0;

@@ -116,17 +116,6 @@ class OpenFile {
   // For an FSYNC, which the kernel sends only once it has reported the error.
   void ForgetPageWriteError(uint64_t handle);
 
-  void MarkPageCached() { is_page_cached_ = true; }
-  // Whether the kernel may have pages of the file, as for a mapping.
-  bool is_page_cached() const { return is_page_cached_; }
-
-  // Whether a shared writable mapping needs AcquireMappingLock before it gets a page.
-  bool needs_mapping_lock() const {
-    return !state_.lock_handles.empty() && has_writable_handles() && held_lock_type_ != LockType::kMapping;
-  }
-  // Waits while another host has the file locked and mapped: see LockType::kMapping.
-  Task<Status> AcquireMappingLock();
-
   // The processes that may hold a lock, as far as their ids are known.
   std::set<pid_t> ListLockingProcesses() const;
   // While true, this object must be kept, because it repeats them.
@@ -195,8 +184,6 @@ class OpenFile {
   Task<> NarrowPresumedRanges(std::vector<uint64_t> owners);
   // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
   Task<std::optional<Status>> AddLock(FileLock lock, uint64_t handle);
-  // Requires `lock_mutex_`.
-  Task<Status> CommitLock(FileLock lock);
   void QueueUnlock(const FileLock& unlock);
   // Returns the result of one attempt at all pending unlocks. Further ones follow in the background.
   Task<Status> CommitUnlocks();
@@ -209,7 +196,6 @@ class OpenFile {
   VolumeClient& client_;
   State state_;
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
-  bool is_page_cached_ = false;
   bool has_shown_setgid_ = false;
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
@@ -228,7 +214,6 @@ class OpenFile {
 
   // Keeps lock requests in the kernel's order: it sends the RELEASE that ends a flock without waiting for the reply.
   Semaphore lock_mutex_{1};
-  LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
   // The type, `is_flock` and offsets of each lock for which a waiter polls.
   std::set<std::tuple<LockType, bool, uint64_t, uint64_t>> polled_locks_;

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <list>
 
 namespace rowan {
 namespace {
@@ -16,7 +15,7 @@ constexpr size_t kMaxClosedFileCount = 16 * 1024;
 // is refused again.
 constexpr Duration kReadRetryTimeout = 100ms;
 constexpr Duration kTruncationTimeout = 5s;
-// During a truncation the kernel writes no page, so dropping a dirty one lasts until the reply.
+// A drop waits for page reads, which may wait for the reply to the truncation.
 constexpr Duration kTruncationDropTimeout = 100ms;
 // The kernel ignores every GETATTR while this host changes the size.
 constexpr int kMaxProbeCount = 3;
@@ -29,11 +28,6 @@ constexpr size_t kMaxParallelProbeCount = 16;
 constexpr int kMaxDropRepetitionCount = 3;
 // Further ranges are merged into one.
 constexpr size_t kMaxOutgrownRangeCount = 256;
-// A read waits this long for a growth. Until the growth has dropped its pages, it may itself wait for the read's.
-constexpr Duration kGrowthTimeout = 2s;
-constexpr Duration kGrowthDropTimeout = 50ms;
-// A direct read waits this long for a read of its pages.
-constexpr Duration kPageReadTimeout = 2s;
 // For the submitter of an asynchronous write to be seen asleep outside that call.
 constexpr Duration kSubmitterTimeout = 1s;
 constexpr int kMaxSubmitterInspectionCount = 100;
@@ -43,8 +37,6 @@ bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {
 }
 
 bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
-
-bool AllowsWritableMapping(int flags) { return (flags & O_ACCMODE) == O_RDWR; }
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
@@ -152,23 +144,17 @@ struct PageCache::File : KernelInode {
   uint64_t node = 0;
   std::map<uint64_t, int> handle_flags;
   std::optional<Attributes> attributes;
-  uint64_t min_size = 0;          // Of the kernel's size, and of the data behind every cached page.
-  uint64_t next_size = 0;         // While pages are dropped before a growth.
-  uint64_t raised_size = 0;       // While the kernel is notified of a growth.
-  uint64_t size_within_drop = 0;  // To which GrowWithinDrop has raised the kernel's size since the drop began.
+  uint64_t min_size = 0;     // Of the kernel's size, and of the data behind every cached page.
+  uint64_t next_size = 0;    // While pages are dropped before a growth.
+  uint64_t raised_size = 0;  // While the kernel is notified of a growth.
   // The lowest end of the short reads that were accepted below the kernel's size or `next_size`, since a drop began.
   uint64_t lowered_size = UINT64_MAX;
   bool was_readable = false;
   // A page can be locked only once the kernel has a handle. Read-ahead needs no read access.
   bool was_opened = false;
-  bool needs_probe = false;             // The file has shrunk since ProbeSize has last succeeded.
-  bool is_probing_size = false;         // ProbeSize has an entry in `probe_sizes`.
-  bool holds_short_reads = false;       // From the last drop before a write's growth until its reply.
-  bool is_waiting_for_splices = false;  // In DropPages, which then waits for no page.
-  bool is_dropping = false;             // DropPages waits for the kernel.
-  bool has_binding_size = false;        // The kernel will take the size of the lock's holder, even if that is smaller.
-  bool is_lock_lent = false;            // To GrowWithinDrop.
-  bool has_pages_without_baseline = false;  // They precede the first writable handle.
+  bool needs_probe = false;        // The file has shrunk since ProbeSize has last succeeded.
+  bool is_probing_size = false;    // ProbeSize has an entry in `probe_sizes`.
+  bool holds_short_reads = false;  // From the last drop before a write's growth until its reply.
   size_t running_write_count = 0;
   bool has_parallel_writes = false;  // Since `running_write_count` was 0.
   // The offset or size of the last hidden call that was refused, once the kernel has been given another size.
@@ -179,9 +165,6 @@ struct PageCache::File : KernelInode {
   RetainedRecord record;
   // No cached page is older.
   Version page_version;
-  Version page_floor;  // Every cached page was read with at least this floor.
-  // A write has failed or was cancelled, so its commit may be missing from the pages.
-  bool has_failed_write = false;
   // A predecessor of release 0.3 has retained no sizes, so that any offset may be that of an append.
   bool has_unknown_sizes = false;
   size_t unknown_size_write_count = 0;  // Of the running writes that began with `has_unknown_sizes`.
@@ -189,7 +172,6 @@ struct PageCache::File : KernelInode {
   uint64_t page_end_offset = 0;
   uint64_t started_read_count = 0;
   uint64_t finished_read_count = 0;
-  std::list<ByteRange> running_reads;
   // Of the reads that have left a padded page, and of those whose page no thread can still use.
   uint64_t short_read_count = 0;
   uint64_t retired_short_read_count = 0;
@@ -204,13 +186,12 @@ struct PageCache::File : KernelInode {
 };
 
 PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory,
-                     CurrencyChecker is_content_current, ViewReader* reader)
+                     CurrencyChecker is_content_current)
     : kernel_(kernel),
       nodes_(nodes),
       fetch_attributes_(std::move(fetch_attributes)),
       memory_(memory),
       is_content_current_(std::move(is_content_current)),
-      reader_(reader),
       probe_slots_(kMaxParallelProbeCount),
       closed_files_(kMaxClosedFileCount) {
   for (RetainedRecord& record : TakeInheritedRecords(memory, RecordKind::kKernelSize)) {
@@ -236,11 +217,6 @@ bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
   return !file || (size >= file->min_size && size <= file->GetMaxSize()) || ContainsOffset(file->outgrown_sizes, size);
 }
 
-bool PageCache::MayHaveMappedPages(InodeId inode, uint64_t offset) const {
-  const auto file = FindFile(inode);
-  return file && file->page_end_offset > offset && file->HasHandleWithFlags(AllowsWritableMapping);
-}
-
 bool PageCache::HasParallelWrites(InodeId inode) const {
   const auto file = FindFile(inode);
   return file && file->has_parallel_writes;
@@ -252,13 +228,11 @@ std::shared_ptr<PageCache::File> PageCache::FindOrAddFile(const Attributes& attr
   file = std::make_shared<File>(FindOrAddClosedFile(attributes), attributes.inode, nodes_.GetNode(attributes.inode));
   file->min_size = std::min(file->size.bytes, attributes.size);
   file->page_version = attributes.content_version;
-  file->page_floor = GetReadFloor();
   file->record = RetainedRecord(memory_, RecordKind::kKernelSize);
   return file;
 }
 
 void PageCache::AddHandle(File& file, uint64_t handle, int flags) {
-  if (!file.HasHandleWithFlags(IsWritable)) file.has_pages_without_baseline = file.page_end_offset > 0;
   file.handle_flags[handle] = flags;
   file.RetainSizes();
   if (IsWritable(flags)) file.record.Store(file.retained_sizes);
@@ -272,12 +246,10 @@ void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) 
     file->min_size = file->retained_sizes.min_bytes;
   }
   file->has_unknown_sizes = file->retained_sizes.max_bytes == kMaxFileBytes;
-  file->page_floor = Version();
   file->size.may_be_smaller = file->was_readable = file->was_opened = file->needs_probe = true;
   file->size.max_bytes = file->data_end_offset = file->page_end_offset = kMaxFileBytes;
   file->started_read_count = file->finished_read_count = file->short_read_count = 1;
   AddHandle(*file, handle, is_writable ? O_RDWR : O_RDONLY);
-  file->has_pages_without_baseline = false;  // The first refresh drops the predecessor's pages.
 }
 
 void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
@@ -520,8 +492,7 @@ Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int fl
 }
 
 Task<Semaphore::Permit> PageCache::LockFile(File& file) {
-  // A lender that has been cancelled has released the mutex.
-  const auto is_busy = [&] { return file.is_lock_lent || file.IsShrinking(kernel_.runtime().Now()); };
+  const auto is_busy = [&] { return file.IsShrinking(kernel_.runtime().Now()); };
   while (true) {
     while (is_busy()) co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
     Semaphore::Permit permit = co_await file.mutex.Acquire();
@@ -532,12 +503,7 @@ Task<Semaphore::Permit> PageCache::LockFile(File& file) {
 }
 
 bool PageCache::HasOutdatedPages(const File& file, const Attributes& attributes) const {
-  if (file.page_version >= attributes.content_version) return false;
-  if (is_content_current_ && is_content_current_(file.inode)) return false;
-  // A needless drop does harm only if a page can be dirty or pinned.
-  return reader_ == nullptr || file.has_failed_write || !file.HasHandleWithFlags(IsWritable) ||
-         !reader_->own_commits().ContainsVersions(std::max(file.page_version, file.page_floor),
-                                                  attributes.content_version);
+  return file.page_version < attributes.content_version && !(is_content_current_ && is_content_current_(file.inode));
 }
 
 Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding) {
@@ -577,12 +543,8 @@ Task<bool> PageCache::DropPagesAndRaiseSize(File& file, Attributes& attributes, 
   bool has_grown =
       attributes.size > file.size.bytes || (attributes.size == file.size.bytes && file.size.may_be_smaller);
   if (has_grown || drops_pages || (file.size.MayBeLarger() && file.data_end_offset > attributes.size)) {
-    const Version floor = GetReadFloor();
-    file.has_binding_size = is_binding;
-    const absl::Cleanup finish = [&] { file.has_binding_size = false; };
     uint64_t size = co_await DropPages(file, {}, attributes.size, is_binding);
-    file.page_floor = floor;
-    // The drop of a dirty page waits for the reply to this host's truncation.
+    // This host may have truncated the file during the drop.
     if (!is_binding && file.HasOutdatedSize(attributes)) size = std::min(size, file.attributes->size);
     if (std::exchange(attributes.size, size) != size) kernel_.InvalidateAttributes(file.node);
     file.page_version = std::max(file.page_version, attributes.content_version);
@@ -629,17 +591,11 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
   file.next_size = next_size;
   const absl::Cleanup finish = [&] {
     file.next_size = 0;
-    file.holds_short_reads = file.is_waiting_for_splices = file.is_dropping = false;
+    file.holds_short_reads = false;
   };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
   if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
-    file.size_within_drop = 0;
-    file.is_dropping = true;
     co_await kernel_.InvalidateContent(file.node, range);
-    file.is_dropping = false;
-    while (file.is_lock_lent) co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
-    next_size = std::max(next_size, file.size_within_drop);
-    if (range.offset == 0 && range.length == 0) file.has_pages_without_baseline = false;
     if (range.length == 0 && read_count == file.started_read_count) {
       file.page_end_offset = std::min(file.page_end_offset, range.offset);
       file.data_end_offset = std::min(file.data_end_offset, range.offset);
@@ -658,9 +614,8 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
     file.holds_short_reads = is_binding;
-    file.is_waiting_for_splices = true;
     co_await file.WaitForSplices(kernel_.inspector());
-    file.holds_short_reads = file.is_waiting_for_splices = false;
+    file.holds_short_reads = false;
     file.retired_short_read_count = short_read_count;
   }
   // A page fault cannot be refused, so it may have left another padded page.
@@ -683,29 +638,12 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   if (!file) co_return co_await read;
   file->replies.RecordRequest(part.thread_id);
   ++file->started_read_count;
-  const auto running_read = file->running_reads.insert(file->running_reads.end(), range);
-  const absl::Cleanup finish = [&] {
-    ++file->finished_read_count;
-    file->running_reads.erase(running_read);
-  };
+  const absl::Cleanup finish = [&] { ++file->finished_read_count; };
   file->page_end_offset = std::max(file->page_end_offset, range.offset + range.length);
   const uint64_t next_size = file->next_size;
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
-  uint64_t end_offset = range.offset + data.size();
+  const uint64_t end_offset = range.offset + data.size();
   if (!data.empty()) {
-    if (MayHaveMappedPages(part.inode, range.offset)) {
-      co_await StartGrowthWithinRead(file, {range.offset, data.size()});
-      co_await WaitForGrowth(*file, part.thread_id, end_offset);
-      // The kernel would crop a store to the rest, so the page gets it only after the growth, which drops a padded
-      // page.
-      if (const uint64_t size = file->size.bytes; size > range.offset && size < end_offset &&
-                                                  size % getpagesize() != 0 && !file->size.MayBeLarger() &&
-                                                  !size_changes_.contains(part.inode)) {
-        data = data.Slice(0, size - range.offset);
-        end_offset = size;
-        file->RecordShortRead(end_offset);
-      }
-    }
     file->data_end_offset = std::max(file->data_end_offset, end_offset);
     if (auto& probed_end = file->probe_data_end_offset) probed_end = std::max(*probed_end, end_offset);
     // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
@@ -717,79 +655,6 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
   file->RecordShortRead(end_offset);  // A growth during the wait has reset the first record.
   co_return data;
-}
-
-// The read has locked the only page that can be padded, and fills it. So this growth needs no drop, which would wait
-// for that read.
-Task<> PageCache::StartGrowthWithinRead(std::shared_ptr<File> file, ByteRange data) {
-  const uint64_t old_size = file->size.bytes;
-  const uint64_t next_size = data.offset + data.length;
-  if (old_size % getpagesize() == 0 || file->min_size < data.offset || next_size <= old_size || file->is_lock_lent ||
-      !IsSizeSettled(*file)) {
-    co_return;
-  }
-  if (file->mutex.available() == 0) {
-    if (!file->is_dropping || file->has_binding_size) co_return;
-    file->is_lock_lent = true;
-    const uint64_t request_id = std::exchange(current_task_context, 0);
-    notification_waits_.Spawn(GrowWithinDrop(file, old_size, next_size));
-    current_task_context = request_id;
-    co_return;
-  }
-  Semaphore::Permit permit = co_await file->mutex.Acquire();
-  file->next_size = next_size;
-  const uint64_t request_id = std::exchange(current_task_context, 0);
-  notification_waits_.Spawn(GrowWithinRead(file, old_size, std::move(permit)));
-  current_task_context = request_id;
-}
-
-Task<> PageCache::GrowWithinRead(std::shared_ptr<File> file, uint64_t old_size, Semaphore::Permit permit) {
-  const Semaphore::Permit held_permit = std::move(permit);  // A parameter would outlast the coroutine's body.
-  const uint64_t short_read_count = file->short_read_count;
-  if (short_read_count > file->retired_short_read_count) {
-    file->is_waiting_for_splices = true;
-    co_await file->WaitForSplices(kernel_.inspector());
-    file->is_waiting_for_splices = false;
-  }
-  const uint64_t next_size = std::exchange(file->next_size, 0);
-  if (file->size.bytes != old_size || file->short_read_count != short_read_count || !IsSizeSettled(*file)) co_return;
-  co_await RaiseSize(*file, next_size);
-}
-
-Task<> PageCache::GrowWithinDrop(std::shared_ptr<File> file, uint64_t old_size, uint64_t end_offset) {
-  const absl::Cleanup finish = [&] { file->is_lock_lent = false; };
-  const uint64_t short_read_count = file->short_read_count;
-  if (short_read_count > file->retired_short_read_count) co_await file->WaitForSplices(kernel_.inspector());
-  // The drop may be for a truncation that has followed the read.
-  const Result<Attributes> current = co_await fetch_attributes_(file->inode);
-  if (!current.ok() || current->size < end_offset || file->size.bytes != old_size ||
-      file->short_read_count != short_read_count || !IsSizeSettled(*file)) {
-    co_return;
-  }
-  file->size_within_drop = end_offset;
-  co_await RaiseSize(*file, end_offset);
-}
-
-bool PageCache::IsSizeSettled(File& file) {
-  const auto may_change_size = [](const ReplyEffect&) { return true; };
-  return !size_changes_.contains(file.inode) && file.probe_sizes.empty() &&
-         !file.IsShrinking(kernel_.runtime().Now()) && !file.replies.HasReply(may_change_size, ReplyStage::kApplied);
-}
-
-// The kernel crops the write-back of a page to its size, so a mapping must not get data beyond that.
-Task<> PageCache::WaitForGrowth(File& file, pid_t thread_id, uint64_t end_offset) {
-  Runtime& runtime = kernel_.runtime();
-  const TimePoint start_time = runtime.Now();
-  const auto waits_for_no_page = [&] { return file.is_waiting_for_splices || file.is_lock_lent; };
-  while (file.raised_size == 0 && end_offset > file.size.bytes &&
-         (file.next_size > file.size.bytes || file.is_lock_lent) &&
-         runtime.Now() < start_time + (waits_for_no_page() ? kGrowthTimeout : kGrowthDropTimeout)) {
-    co_await runtime.Sleep(ThreadProgress::kPollInterval);
-  }
-  if (file.raised_size == 0 || end_offset <= file.min_size) co_return;
-  const std::string link = co_await kernel_.FindInodeLink(file.node, thread_id);
-  if (link.empty()) co_return co_await runtime.Sleep(ThreadProgress::kPollInterval);
-  co_await WaitForRaisedSize(file, link, start_time + kGrowthTimeout);
 }
 
 // A notification raises the size before it waits for any page.
@@ -882,31 +747,9 @@ Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
   co_await RaiseSize(*file, size);
 }
 
-Task<> PageCache::DropChangedPages(File& file, ByteRange range,
-                                   std::function<std::vector<ByteRange>()> list_changed_pages) {
-  const auto has_overlap = [&](ByteRange read) {
-    return read.offset < range.offset + range.length && range.offset < read.offset + read.length;
-  };
-  const TimePoint deadline = kernel_.runtime().Now() + kPageReadTimeout;
-  while (std::ranges::any_of(file.running_reads, has_overlap) && kernel_.runtime().Now() < deadline) {
-    co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
-  }
-  for (const ByteRange page : list_changed_pages()) {
-    if (co_await kernel_.CountCachedBytes(file.node, page) == 0) continue;
-    const Semaphore::Permit permit = co_await LockFile(file);
-    co_await DropPages(file, range);
-    break;
-  }
-}
-
-Task<Status> PageCache::DropPagesOlderThanRead(InodeId inode, ByteRange range,
-                                               std::function<std::vector<ByteRange>()> list_changed_pages) {
+Task<Status> PageCache::DropPagesOlderThanRead(InodeId inode, uint64_t offset) {
   const auto file = FindFile(inode);
-  if (!file || file->page_end_offset <= range.offset) co_return Status{};
-  if (file->HasHandleWithFlags(IsWritable) && !file->has_pages_without_baseline) {
-    co_await DropChangedPages(*file, range, std::move(list_changed_pages));
-    co_return Status{};
-  }
+  if (!file || file->page_end_offset <= offset) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes current, co_await fetch_attributes_(inode));
   if (file->page_version >= current.content_version) co_return Status{};
   const Semaphore::Permit permit = co_await LockFile(*file);
@@ -930,7 +773,6 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   file->has_parallel_writes = ++file->running_write_count > 1;
   const size_t unknown_size_count = file->has_unknown_sizes ? 1 : 0;
   file->unknown_size_write_count += unknown_size_count;
-  absl::Cleanup on_failure = [&] { file->has_failed_write = true; };
   const absl::Cleanup finish = [&] {
     --file->running_write_count;
     file->unknown_size_write_count -= unknown_size_count;
@@ -939,10 +781,7 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
     file->outgrown_sizes.clear();
     file->RetainSizes();
   };
-  if (const Status status = co_await change; !status.ok()) {
-    if (status.code == ErrorCode::kInterrupted) std::move(on_failure).Cancel();
-    co_return status;
-  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await change);
   file->refused_write_offset.reset();
   // The kernel may have read the range again since it has dropped it, and older kernels do not drop it at all.
   if (file->page_end_offset > range.offset && file->min_size > range.offset) {
@@ -950,7 +789,6 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
     co_await DropPages(*file, range);
   }
   co_await PrepareExtension(part.inode, range.offset + range.length, part.thread_id);
-  std::move(on_failure).Cancel();
   co_return Status{};
 }
 
@@ -958,16 +796,9 @@ Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thr
   const auto file = FindFile(inode);
   if (!file) co_return;
   const Semaphore::Permit permit = co_await LockFile(*file);
-  const uint64_t read_count = file->started_read_count;
-  const bool had_last_page = MayHaveMappedPages(inode, file->min_size);
   if (end_offset > file->min_size) {
     co_await DropPages(*file, {.offset = file->min_size}, end_offset);
     file->min_size = end_offset;
-  }
-  // The writer drops its pages before it raises the size, which would crop a store to the bytes that it has written.
-  const bool uses_last_page = had_last_page || (file->started_read_count > read_count && MayHaveMappedPages(inode, 0));
-  if (end_offset > file->size.bytes && end_offset % getpagesize() != 0 && uses_last_page) {
-    co_await RaiseSize(*file, end_offset);
   }
   // The writer touches the attributes when it wakes up.
   if (file->started_read_count > 0) file->replies.AddCurrentReply({.old_size = end_offset, .is_extension = true});
@@ -1024,7 +855,7 @@ Task<Result<std::optional<Attributes>>> PageCache::CheckTruncation(InodeId inode
   co_return MakeError(ErrorCode::kInterrupted);
 }
 
-// Until the refusal of the truncation to `size`, the kernel neither lowers its size nor writes a dirty page.
+// Until the refusal of the truncation to `size`, the kernel does not lower its size.
 // Afterwards, the next write may note its size at once. So only a larger size can tell the kernel's next request from a
 // repetition.
 Task<> PageCache::RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised) {
@@ -1062,7 +893,7 @@ Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
   file->replies.AddCurrentReply({.zeroed_offset = size, .old_size = kMaxFileBytes});
 }
 
-// While a drop is incomplete, a dirty page from before a truncation may remain, which only the older size discards.
+// While a drop is incomplete, a page from before a truncation may remain, which only the older size discards.
 void PageCache::AdoptNewerAttributes(Attributes& attributes) const {
   const auto file = FindFile(attributes.inode);
   if (!file || !file->IsOutdated(attributes) || file->mutex.available() == 0) return;

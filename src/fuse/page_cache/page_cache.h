@@ -1,5 +1,6 @@
-// Keeps the kernel's size and pages of open live files consistent. Mappings use them, and so do sendfile and splice on
-// some kernels; copy_file_range and asynchronous reads use the size.
+// Keeps the kernel's size and pages consistent for live files with direct handles. Private and read-only mappings use
+// them, and so do sendfile and splice on some kernels; copy_file_range and asynchronous reads use the size. No such
+// page is ever dirty, so any may be dropped.
 //
 // The kernel pads a page with zeros after the end of the data that it read, and serves any part of a cached page below
 // its file size. So that size may pass the end of a page's data only after the page is gone. The kernel itself takes
@@ -12,13 +13,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
 
 #include "base/buffer.h"
 #include "base/lru_cache.h"
-#include "client/read/view_reader.h"
 #include "client/state/retained_memory.h"
 #include "fuse/live/node_map.h"
 #include "fuse/page_cache/pending_replies.h"
@@ -34,7 +35,7 @@ class PageCache {
   using CurrencyChecker = std::function<bool(InodeId)>;
 
   PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory = nullptr,
-            CurrencyChecker is_content_current = nullptr, ViewReader* reader = nullptr);
+            CurrencyChecker is_content_current = nullptr);
   ~PageCache();
 
   // Call it before any reply that has `attributes`.
@@ -64,13 +65,11 @@ class PageCache {
   Task<Result<BufferList>> ReadPages(CallPart part, Task<Result<BufferList>> read);
   // Call it before the reply to a direct read or an append whose data ends at `end_offset`.
   Task<> PrepareReadReply(InodeId inode, uint64_t end_offset);
-  // Call it after a direct read of `range`, which may have seen a change whose revocation has yet to arrive. Without
-  // a writable handle, any new version is another host's, so the pages that are older go. Otherwise those of `range` go
-  // if one that `list_changed_pages` returns is cached.
-  Task<Status> DropPagesOlderThanRead(InodeId inode, ByteRange range,
-                                      std::function<std::vector<ByteRange>()> list_changed_pages);
+  // Call it after a direct read at `offset`, which may have seen a change whose revocation has yet to arrive.
+  Task<Status> DropPagesOlderThanRead(InodeId inode, uint64_t offset);
   Task<> DropAllPages(InodeId inode);
-  // Runs `change`, after whose success the kernel extends its size to the end of `part`.
+  // Runs `change`, after whose success the kernel extends its size to the end of `part`. The new size counts as the
+  // kernel's afterwards, so the handler must reply without a suspension, at which it could be cancelled.
   Task<Status> RunWrite(CallPart part, Task<Status> change);
   // The part of RunWrite that follows the change, for a range that the kernel drops from its cache itself.
   Task<> PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thread_id = 0);
@@ -107,8 +106,6 @@ class PageCache {
   std::optional<Attributes> FindLastAttributes(InodeId inode) const;
   // False only if the kernel's size of an open file is certain to have differed from `size` since the last write.
   bool MayBeKernelSize(InodeId inode, uint64_t size) const;
-  // Whether a shared writable mapping may have a page at or after `offset`.
-  bool MayHaveMappedPages(InodeId inode, uint64_t offset) const;
   // Whether the kernel has sent writes of the file in parallel, as for the parts of one large asynchronous call.
   bool HasParallelWrites(InodeId inode) const;
 
@@ -165,8 +162,6 @@ class PageCache {
   Task<> RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised);
   Task<Semaphore::Permit> LockFile(File& file);
   bool HasOutdatedPages(const File& file, const Attributes& attributes) const;
-  // No later read has an older version.
-  Version GetReadFloor() const { return reader_ != nullptr ? reader_->floor() : Version(); }
   // These six require LockFile.
   // For `attributes` that were fetched under that lock. A smaller size is left for a reply to deliver.
   Task<> AdoptCurrentSize(File& file, Attributes attributes);
@@ -180,15 +175,6 @@ class PageCache {
   // size if a truncation interferes.
   Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true,
                            int repetition_count = 0);
-  // For a page read whose `data` passes the kernel's size, unless a refresh is raising that size already.
-  Task<> StartGrowthWithinRead(std::shared_ptr<File> file, ByteRange data);
-  Task<> GrowWithinRead(std::shared_ptr<File> file, uint64_t old_size, Semaphore::Permit permit);
-  // The same while the holder of the file's lock is in a drop, which waits for that read.
-  Task<> GrowWithinDrop(std::shared_ptr<File> file, uint64_t old_size, uint64_t end_offset);
-  Task<> DropChangedPages(File& file, ByteRange range, std::function<std::vector<ByteRange>()> list_changed_pages);
-  // Whether no request or reply in progress can change the kernel's size or zero a page.
-  bool IsSizeSettled(File& file);
-  Task<> WaitForGrowth(File& file, pid_t thread_id, uint64_t end_offset);
   Task<> WaitForRaisedSize(File& file, std::string link, TimePoint deadline);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   // Returns false if the kernel's size is known to exceed `size` still.
@@ -200,7 +186,6 @@ class PageCache {
   AttributeFetcher fetch_attributes_;
   RetainedMemory* const memory_;
   CurrencyChecker is_content_current_;
-  ViewReader* const reader_;                           // Of the pages. It may be null.
   std::map<InodeId, RetainedRecord> inherited_sizes_;  // Until RestoreHandle.
   std::map<InodeId, std::shared_ptr<File>> open_files_;
   std::multiset<InodeId> size_changes_;
