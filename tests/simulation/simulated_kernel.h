@@ -60,6 +60,7 @@ class SimulatedKernel final : public FuseConnection {
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
+  Task<> RaiseSizeWithoutDrop(uint64_t node, uint64_t size) override { return RaiseCachedSize(node, size, true); }
   Task<std::string> FindInodeLink(uint64_t, pid_t id) override { co_return callers_.Find(id) ? "link" : ""; }
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override;
   Task<std::optional<InodeStatus>> RefreshInode(uint64_t node, std::string link) override;

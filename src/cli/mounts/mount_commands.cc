@@ -1,3 +1,7 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include "base/log.h"
 #include "catalog/state/names.h"
 #include "cli/commands.h"
@@ -55,11 +59,32 @@ Status ValidateSelinuxContexts(const SelinuxContexts& contexts) {
   return {};
 }
 
+// The shared memory of SQLite's WAL mode, and both files of LMDB.
+constexpr const char* kDefaultMappableFiles = "*-shm,data.mdb,lock.mdb";
+
+// The option is repeatable, because /etc/fstab separates options by commas.
+Result<std::vector<std::string>> ParseMappableFiles(const std::vector<std::string>& values, bool is_writer) {
+  const std::string list = values.empty() ? kDefaultMappableFiles : absl::StrJoin(values, ",");
+  if (!values.empty() && !is_writer) {
+    return MakeError(ErrorCode::kInvalidArgument, "--mappable-files {:?} needs a writable mount", list);
+  }
+  std::vector<std::string> patterns;
+  if (!is_writer) return patterns;
+  for (const absl::string_view item : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    const std::string& pattern = patterns.emplace_back(absl::StripAsciiWhitespace(item));
+    if (pattern.find('/') == std::string::npos) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--mappable-files: {:?} contains a slash, but patterns match only names", pattern);
+  }
+  return patterns;
+}
+
 struct MountArguments {
   std::string source;  // With --all, the mount point.
   LiveMountOptions mount;
   std::optional<Duration> idle_timeout;
   bool uses_write_back = false;
+  std::vector<std::string> mappable_files;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
@@ -72,6 +97,10 @@ struct MountArguments {
     service.Declare(command, NodeKind::kGateway);
     command.AddFlag("--write-back", uses_write_back,
                     "Save writes at fsync and close, as a local disk does, not at each write");
+    command.AddParameter(
+        "--mappable-files PATTERN,...", mappable_files,
+        fmt::format("Names of the files that allow MAP_SHARED, for one writing host at a time (default {})",
+                    kDefaultMappableFiles));
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
     DeclareSelinuxContexts(command, mount.selinux_contexts);
@@ -116,6 +145,8 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   ROWAN_RETURN_IF_ERROR(ValidateSelinuxContexts(mount.selinux_contexts));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   VolumeClientOptions client_options = GetVolumeClientOptions(volume, mount.is_read_only);
+  ROWAN_ASSIGN_OR_RETURN(mount.mappable_patterns,
+                         ParseMappableFiles(arguments.mappable_files, client_options.is_writer));
   client_options.uses_write_back = arguments.uses_write_back;
   mount.needs_sync_requests = arguments.uses_write_back && client_options.is_writer;
   const auto serve = [&](PosixRuntime& runtime, const ClientConfig&, ServerPool& pool, SupervisorLink& supervisor) {

@@ -41,9 +41,11 @@ Task<Result<MutationResult>> LockDelegations::ApplyLock(SetLock operation) {
   const std::shared_ptr<File> file = GetFile(inode);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   const bool is_repeated = std::exchange(file->use_time, runtime_.Now()) > runtime_.Now() - kIdleTimeout;
-  if (!CanGrantLocally(*file)) {
+  // The shard enforces a cache lock, so it must know it.
+  const bool is_delegable = lock.owner != kCacheLockOwner;
+  if (!is_delegable || !CanGrantLocally(*file)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ReturnDelegation(inode, *file));
-    operation.requests_delegation = is_repeated && lock.type != LockType::kUnlocked &&
+    operation.requests_delegation = is_delegable && is_repeated && lock.type != LockType::kUnlocked &&
                                     !keeper_.mutation_journal().HasInheritedMutation() &&
                                     co_await watcher_.ShouldRequestLease(LeaseKind::kLockDelegation, inode);
     Result<MutationResult> result = co_await keeper_.Commit(operation, {}, {});
@@ -55,6 +57,7 @@ Task<Result<MutationResult>> LockDelegations::ApplyLock(SetLock operation) {
     }
     file->session = result->session;
     file->epoch = result->lease_epoch;
+    if (IsCacheLock(result->held_lock_type)) file->locks = {MakeCacheLock(result->held_lock_type)};
     file->record = RetainedRecord(keeper_.retained_memory(), RecordKind::kLockDelegation);
   }
   if (FindConflictInSession(file->locks, lock).type != LockType::kUnlocked) co_return MakeError(ErrorCode::kWouldBlock);

@@ -27,12 +27,6 @@ std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) 
           {kCapabilitiesOptionName, fmt::to_string(options.capabilities)}};
 }
 
-// A live mount of Rowan 0.3 has one more capability, and one of 0.2 two. The handlers still support them.
-bool AreFormerCapabilities(const std::string& text, unsigned capabilities) {
-  capabilities |= FUSE_CAP_AUTO_INVAL_DATA;
-  return text == fmt::to_string(capabilities) || text == fmt::to_string(capabilities | FUSE_CAP_ATOMIC_O_TRUNC);
-}
-
 // INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
 void RaiseReadAhead(dev_t device_number) {
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}{}/read_ahead_kb", major(device_number), minor(device_number),
@@ -40,13 +34,16 @@ void RaiseReadAhead(dev_t device_number) {
       << kReadAheadBytes / kKiB;
 }
 
-// A store raises the size before it copies its data. The copy from a null pointer then fails, so no byte changes. It
-// leaves an empty page, which the invalidation removes.
-void NotifySize(fuse_session* library, fuse_ino_t node, uint64_t size) {
-  const auto last_offset = static_cast<off_t>(size - 1);
+// A store raises the size before it copies its data. The copy from a null pointer then fails, so no byte changes.
+void StoreUnreadableByte(fuse_session* library, fuse_ino_t node, uint64_t offset) {
   fuse_bufvec unreadable_byte{.count = 1, .buf = {{.size = 1, .mem = nullptr}}};
-  fuse_lowlevel_notify_store(library, node, last_offset, &unreadable_byte, {});
-  fuse_lowlevel_notify_inval_inode(library, node, last_offset, 1);
+  fuse_lowlevel_notify_store(library, node, static_cast<off_t>(offset), &unreadable_byte, {});
+}
+
+// The store may leave an empty page, which the invalidation removes.
+void NotifySize(fuse_session* library, fuse_ino_t node, uint64_t size) {
+  StoreUnreadableByte(library, node, size - 1);
+  fuse_lowlevel_notify_inval_inode(library, node, static_cast<off_t>(size - 1), 1);
 }
 
 }  // namespace
@@ -106,7 +103,11 @@ Status DeviceConnection::Mount() {
   if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
     for (const auto& [name, value] : *inherited_options) {
       if (fixed_options[name] == value) continue;
-      if (name == kCapabilitiesOptionName && AreFormerCapabilities(value, options().capabilities)) continue;
+      if (name == kCapabilitiesOptionName) {
+        return MakeError(ErrorCode::kNotSupported,
+                         "the mount on {:?} was created by an earlier version; unmount it first",
+                         options().mount_point);
+      }
       return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
                        fixed_options[name], options().mount_point);
     }
@@ -120,6 +121,7 @@ Status DeviceConnection::Mount() {
 
 void DeviceConnection::Unmount() {
   CancelHandlers();
+  worker_replies_.Cancel();
   threads_.reset();
   slots_.reset();
   DetachMount(supervisor_.mount(), options().mount_point);
@@ -132,6 +134,10 @@ Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_
   co_await is_attached_.Get();
   if (!may_have_pages) co_return NotifySize(library().get(), node, size);
   co_await SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); });
+}
+
+Task<> DeviceConnection::RaiseSizeWithoutDrop(uint64_t node, uint64_t size) {
+  return SendNotification([node, size](fuse_session* library) { StoreUnreadableByte(library, node, size - 1); });
 }
 
 void DeviceConnection::InvalidateAttributes(uint64_t node) {

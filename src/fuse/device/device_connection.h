@@ -33,6 +33,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
+  Task<> RaiseSizeWithoutDrop(uint64_t node, uint64_t size) override;
   Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) override;
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override {
     return MakeProbe(node).ReadStatus(link);
@@ -41,6 +42,9 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   bool IsRefreshThread(pid_t thread_id) const override;
 
  private:
+  // Each occupies a worker thread, and the write-back for which it waits may need another.
+  static constexpr size_t kMaxWorkerReplyCount = 8;
+
   bool IsNodeCached(uint64_t node) override;
   Status Mount();
   void Unmount();
@@ -57,6 +61,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   void HandleRequest(RequestSlot& request) override;
   void HandleDisconnection(int error_number) override;
   void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) override;
+  Task<> WriteReplyOnWorker(RequestSlot& request, fuse_out_header header, BufferList data);
   // Returns false if the kernel does not know `id`.
   bool WriteError(uint64_t id, int error_number) const;
 
@@ -74,18 +79,8 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   std::unique_ptr<RequestSlots> slots_;
   std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
   size_t refresh_count_ = 0;                // Of the threads of this process that may be sending requests.
-};
-uint64_t private_read_id_ = 0;  // Of the last READ whose buffer lies in no mapping of a live file.
-std::map<pid_t, std::list<BufferTask>> thread_tasks_;  // Oldest first. No list is empty.
-std::map<pid_t, std::weak_ptr<Semaphore>> process_store_slots_;
-std::multiset<pid_t> replying_thread_ids_;  // Of the deferred replies that no longer wait for stores.
-uint64_t deferred_reply_count_ = 0;
-std::set<uint64_t> unwritten_reply_numbers_;
-WaitQueue reply_written_;
-Semaphore store_slots_{kMaxBufferTaskCount};
-Semaphore reply_slots_{kMaxBufferTaskCount};
-TaskGroup buffer_tasks_;
-TaskGroup page_saves_;
+  Semaphore worker_reply_slots_{kMaxWorkerReplyCount};
+  TaskGroup worker_replies_;
 };
 
 }  // namespace rowan

@@ -5,6 +5,15 @@
 #include "fuse/device/device_connection.h"
 
 namespace rowan {
+namespace {
+
+bool IsDirectRead(std::span<const char> message) {
+  if (reinterpret_cast<const fuse_in_header*>(message.data())->opcode != FUSE_READ) return false;
+  const auto* const arguments = reinterpret_cast<const fuse_read_in*>(message.data() + sizeof(fuse_in_header));
+  return (arguments->read_flags & FUSE_READ_LOCKOWNER) != 0;
+}
+
+}  // namespace
 
 void DeviceConnection::StartReceiving() {
   retained_memory().EnableErasure();
@@ -91,7 +100,26 @@ void DeviceConnection::SendReply(const Request& request, std::span<const iovec> 
   if (!threads_) return;  // The repeated INIT.
   RequestSlot& slot = RequestSlot::FromMessage(request.message);
   if (is_immediate) return threads_->WriteReply(slot, parts);
+  if (may_have_dirty_pages() && IsDirectRead(request.message)) {
+    const auto* const header = static_cast<const fuse_out_header*>(parts[0].iov_base);
+    worker_replies_.Spawn(WriteReplyOnWorker(slot, *header, std::move(data)));
+    return;
+  }
   threads_->SendReply(slot, parts, std::move(data), requests().size());
+}
+
+// The kernel locks the buffer's pages of an asynchronous read within the write of its reply. If the buffer is a shared
+// mapping, the holder of such a lock may be waiting for a WRITE, which only the event loop answers. No request shows
+// whether a read is asynchronous.
+Task<> DeviceConnection::WriteReplyOnWorker(RequestSlot& request, fuse_out_header header, BufferList data) {
+  const Semaphore::Permit permit = co_await worker_reply_slots_.Acquire();
+  co_await runtime_.RunBlocking([library = library(), header, data = std::move(data)] {
+    std::vector<iovec> parts{{const_cast<fuse_out_header*>(&header), sizeof(header)}};
+    for (const Buffer& buffer : data.buffers()) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+    // It fails only if the request or the connection has ended.
+    std::ignore = writev(fuse_session_fd(library.get()), parts.data(), static_cast<int>(parts.size()));
+  });
+  slots_->Free(request);
 }
 
 }  // namespace rowan

@@ -23,15 +23,6 @@ T& GetTrailingStruct(const iovec& part) {
 
 bool HasFatalSignal(uint64_t signals) { return (signals >> (SIGKILL - 1) & 1) != 0; }
 
-// libfuse clears FATTR_FH in the message that it decodes, and a successor must find the original. A predecessor of
-// Rowan 0.3 has left only the handle.
-std::string CopySetAttributes(std::string_view request) {
-  std::string message(request);
-  auto* const arguments = reinterpret_cast<fuse_setattr_in*>(&message[sizeof(fuse_in_header)]);
-  if (arguments->fh != 0) arguments->valid |= FATTR_FH;
-  return message;
-}
-
 }  // namespace
 
 Status FuseConnection::Attach(MountedFileSystem& file_system, int descriptor) {
@@ -68,12 +59,12 @@ void FuseConnection::Negotiate(fuse_conn_info& connection) {
   };
 }
 
-void FuseConnection::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages,
-                                           const fuse_entry_param* entry) {
-  patch_next_reply_ = [](const iovec& payload) {
-    GetTrailingStruct<fuse_open_out>(payload).open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
-  };
-  const fuse_file_info file{.direct_io = 1, .keep_cache = keeps_pages, .fh = handle};
+void FuseConnection::ReplyWithHandle(fuse_req_t request, fuse_file_info file, const fuse_entry_param* entry) {
+  if (file.direct_io) {
+    patch_next_reply_ = [](const iovec& payload) {
+      GetTrailingStruct<fuse_open_out>(payload).open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+    };
+  }
   if (entry != nullptr) {
     fuse_reply_create(request, entry, &file);
   } else {
@@ -149,7 +140,8 @@ void FuseConnection::Dispatch(std::span<char> message, bool is_interrupted) {
   std::string translation;
   if (header.opcode == FUSE_INIT) kernel_features_ = KernelFeatures(bytes);
   if (header.opcode == FUSE_SETXATTR) message = translation = TranslateSetXattr(bytes);
-  if (header.opcode == FUSE_SETATTR) message = translation = CopySetAttributes(bytes);
+  // libfuse clears FATTR_FH in the message that it decodes, and a successor must find the original.
+  if (header.opcode == FUSE_SETATTR) message = translation = bytes;
   const uint64_t previous_context = std::exchange(current_task_context, header.unique);
   // The kernel's own requests, such as the write-back of mapped pages, have neither a process nor a user.
   const uint32_t user_id = header.pid == 0 && header.uid == 0 ? kUnknownUserId : header.uid;

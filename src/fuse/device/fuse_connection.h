@@ -74,11 +74,16 @@ class FuseConnection : public Kernel {
   std::shared_ptr<const WatchedReply> WatchCurrentReply() final;
 
   Status ReplyWithData(fuse_req_t request, BufferList data);
-  // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
-  void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages, const fuse_entry_param* entry);
+  // Replies to OPEN, or to CREATE if `entry` is set.
+  void ReplyWithHandle(fuse_req_t request, fuse_file_info file, const fuse_entry_param* entry);
+  // Keep the result while a file has a cached handle that can write.
+  std::shared_ptr<void> AllowDirtyPages() const { return dirty_page_token_; }
   // The next reply has a timeout below a second, whose nanoseconds are at `timeout_offset` in its payload. It loses
   // that timeout if it is not written before `deadline`.
   void SetReplyDeadline(TimePoint deadline, size_t timeout_offset);
+
+  // False only if the kernel is certain to have no inode of `node`.
+  virtual bool IsNodeCached(uint64_t /*node*/) { return true; }
 
   MountedFileSystem& file_system() const { return *file_system_; }
   const FuseOptions& options() const { return options_; }
@@ -110,8 +115,6 @@ class FuseConnection : public Kernel {
   // If `data` is not empty, it owns all `parts` but the first. With `is_immediate`, the kernel has the reply
   // afterwards.
   virtual void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) = 0;
-  // False only if the kernel is certain to have no inode of `node`.
-  virtual bool IsNodeCached(uint64_t /*node*/) { return true; }
 
   // The generation that the kernel has for `node`, which a file handle must repeat.
   uint32_t GetNodeGeneration(uint64_t node) const {
@@ -119,6 +122,7 @@ class FuseConnection : public Kernel {
   }
   const absl::flat_hash_map<uint64_t, Request>& requests() const { return requests_; }
   const std::shared_ptr<fuse_session>& library() const { return library_; }
+  bool may_have_dirty_pages() const { return dirty_page_token_.use_count() > 1; }
   TaskGroup& handlers() { return handlers_; }
   // Leaves their requests unanswered. Call it before the subclass is destroyed.
   void CancelHandlers();
@@ -143,6 +147,7 @@ class FuseConnection : public Kernel {
   std::function<void(const iovec&)> patch_next_reply_;
   BufferList next_reply_data_;
   std::optional<ReplyDeadline> reply_deadline_;
+  const std::shared_ptr<void> dirty_page_token_ = std::make_shared<Empty>();
   TaskGroup handlers_;
 };
 

@@ -32,6 +32,8 @@ class Kernel {
   // Raises the kernel's file size to at least `size`. Unlike a reply with attributes, it zeroes no part of any page. It
   // does not suspend without `may_have_pages`, which says whether a page can be locked or dirty.
   virtual Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) = 0;
+  // As RaiseCachedSize, but it keeps the last page, which may be dirty. It waits for that page's lock afterwards.
+  virtual Task<> RaiseSizeWithoutDrop(uint64_t node, uint64_t size) = 0;
 
   // As in InodeProbe.
   virtual Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) = 0;

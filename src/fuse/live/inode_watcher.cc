@@ -82,9 +82,7 @@ void InodeWatcher::Stop() {
   for (const auto& [id, inode] : inodes_) MarkUncovered(*inode);
 }
 
-bool InodeWatcher::CanWatch() const {
-  return is_running_ && uses_leases_ && client_.feature_version() >= kFeatureVersion4;
-}
+bool InodeWatcher::CanWatch() const { return is_running_ && uses_leases_; }
 
 WatchInodeQuery InodeWatcher::MakeWatchQuery(InodeId inode, bool includes_content) const {
   return {inode, session_, includes_content};

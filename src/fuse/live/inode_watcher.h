@@ -4,7 +4,7 @@
 // An inode is *covered* while the kernel is up to date and this host holds a lease or a watch (WatchInodeQuery) that
 // precedes any other host's change. A revocation is acknowledged only after a *refresh*, which acquires a watch and
 // updates the kernel. So another host's change returns only once the kernel has it. An inode that cannot be covered,
-// as without leases or before feature version 4, is polled.
+// as without leases, is polled.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

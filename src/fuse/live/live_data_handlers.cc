@@ -56,7 +56,8 @@ Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t si
   const CallPart part{
       fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), size}, file.flags};
   // Only a direct read has a lock owner.
-  return file.lock_owner != 0 ? ReadDirectly(request, part) : ReadPages(request, part);
+  return file.lock_owner != 0 && !page_cache_.IsCached(part.inode) ? ReadDirectly(request, part)
+                                                                   : ReadPages(request, part);
 }
 
 Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
@@ -79,23 +80,48 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
 }
 
 Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
+  const auto open_file = FindOpenFile(part.inode.value());
+  if (open_file && page_cache_.IsCached(part.inode)) open_file->RecordPageFault(part.thread_id, part.handle);
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data,
                             co_await page_cache_.ReadPages(part, ReadFully(part.inode.value(), part.range)));
-  if (const auto open_file = FindOpenFile(part.inode.value())) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
+  if (open_file) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
   co_return connection().ReplyWithData(request, data);
 }
 
 Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {
   std::ignore = co_await client_.Flush(InodeId(node));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
-  co_return co_await FileSystem::Seek(request, node, offset, whence, file);
+  if (!MayHaveDirtyPages(InodeId(node))) co_return co_await FileSystem::Seek(request, node, offset, whence, file);
+  // Any hole may have a dirty page, so the whole file counts as data.
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await FetchAttributes(InodeId(node)));
+  if (static_cast<uint64_t>(offset) >= attributes.size) co_return MakeError(ErrorCode::kOutOfRange);
+  fuse_reply_lseek(request, whence == SEEK_DATA ? offset : static_cast<off_t>(attributes.size));
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::WritePages(fuse_req_t request, InodeId inode, uint64_t offset, Buffer data) {
+  const auto file = FindOpenFile(inode.value());
+  const size_t length = data.size();
+  const WriteData write{.inode = inode, .offset = offset, .keeps_size = true};
+  Status status = co_await file->Flush();
+  if (status.ok()) status = (co_await client_.Write(write, std::move(data))).status();
+  if (!status.ok()) {
+    file->RecordPageWriteError(status.code);
+    co_return status;
+  }
+  fuse_reply_write(request, length);
+  co_return Status{};
 }
 
 Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
                                    fuse_file_info file) {
   const CallPart part{
       fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}, file.flags};
-  WriteData write{.inode = part.inode, .offset = part.range.offset, .is_append = (file.flags & O_APPEND) != 0};
+  if (file.writepage) co_return co_await WritePages(request, part.inode, part.range.offset, std::move(data));
+  // The kernel has the true size of a cached file, and may send one append as several requests.
+  const bool is_cached = page_cache_.IsCached(part.inode);
+  WriteData write{
+      .inode = part.inode, .offset = part.range.offset, .is_append = (file.flags & O_APPEND) != 0 && !is_cached};
   if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
     hidden_writers_.RecordWrite(part.inode, file.lock_owner);
   }
@@ -107,8 +133,8 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
   const uint64_t update_count = watcher_.update_count();
   const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part, write, is_deferred);
   const auto change = [&]() -> Task<Status> {
-    ROWAN_CO_RETURN_IF_ERROR(
-        co_await (split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
+    ROWAN_CO_RETURN_IF_ERROR(co_await (split_writes_ && !is_cached ? split_writes_->Write(part, std::move(data), commit)
+                                                                   : commit(std::move(data))));
     co_return write.clears_privilege_bits ? co_await RemoveSetgid(request, part.inode) : Status{};
   };
   ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(part, change()));
@@ -127,7 +153,7 @@ Task<Status> LiveFileSystem::WriteDirectly(CallPart part, WriteData write, bool 
   const bool may_be_at_end = may_continue_append || page_cache_.MayBeKernelSize(write.inode, write.offset);
   const bool is_ambiguous = may_be_at_end && !write.is_append;
   Status status = MakeError(ErrorCode::kConflict);
-  if (is_ambiguous && client_.feature_version() >= kFeatureVersion4) {
+  if (is_ambiguous) {
     WriteData write_at_end = write;
     write_at_end.expected_size = write.offset;
     status = co_await open_file->Write(thread_id, write_at_end, data, is_deferred);
@@ -171,19 +197,7 @@ Task<Status> LiveFileSystem::WriteHiddenCallAtEnd(pid_t thread_id, WriteData wri
       client_.mutation_journal().HasInheritedMutation()) {
     co_return co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
   }
-  if (client_.feature_version() >= kFeatureVersion4) co_return MakeError(ErrorCode::kConflict);
-  while (true) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await FetchAttributes(write.inode));
-    if (file.size != write.offset) co_return MakeError(ErrorCode::kConflict);
-    Status status =
-        co_await client_.RunWithHoldTimeout(Duration::zero(), open_file->Write(thread_id, write, data, is_deferred));
-    if (status.code != ErrorCode::kVolumeHeld) co_return status;
-    // A revert shows the old size until it ends. This write waits for that, and cannot apply.
-    WriteData probe = write;
-    probe.expected_extents_checksum = ~*write.expected_extents_checksum;
-    status = co_await open_file->Write(thread_id, probe, data, /*may_buffer=*/false);
-    if (status.code != ErrorCode::kConflict) co_return status;
-  }
+  co_return MakeError(ErrorCode::kConflict);
 }
 
 // Nothing can be reserved, but a program that allocates in order to fail early is told what cannot fit now.
@@ -227,6 +241,12 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
                  .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                  .target_inode = InodeId(target),
                  .target_offset = static_cast<uint64_t>(target_offset)};
+  // After a copy the kernel discards the target's first and last page, with any store to their other bytes. After
+  // EOPNOTSUPP it copies by writes instead, which take its pages and size of the source.
+  if (page_cache_.IsCached(copy.target_inode)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshOutdatedFile(copy.source_inode));
+    co_return ReplyError(request, EOPNOTSUPP);
+  }
   const auto size_change = page_cache_.BeginSizeChange(copy.target_inode);
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);

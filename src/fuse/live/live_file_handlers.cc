@@ -67,15 +67,20 @@ class LiveFileSystem::PendingHandle {
         (flags & O_NONBLOCK) != 0 && owner_.inspector().IsSambaServer(thread_id)) {
       file_->RecordSambaHandle(handle_, thread_id);
     }
-    const auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_cached, co_await owner_.mappable_files_.PrepareOpen(
+                                                        *file_, handle_, IsWritable(flags), attributes));
+    auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
+    usage.is_readable &= !is_cached;
     attributes = co_await owner_.watcher_.PrepareOpen(attributes, usage);
     owner_.watcher_.AddHandle(inode_, handle_, usage, attributes);
+    if (is_cached && has_entry) co_await owner_.page_cache_.PrepareBindingReply(attributes);
     const bool keeps_pages =
-        co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
+        is_cached || co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
     const fuse_entry_param entry = MakeEntry(attributes, owner_.nodes_.GetNode(inode_), 0);
     file_->ConfirmHandle(handle_);
-    owner_.connection().ReplyWithDirectHandle(request, std::exchange(handle_, 0), keeps_pages,
-                                              has_entry ? &entry : nullptr);
+    owner_.connection().ReplyWithHandle(
+        request, {.direct_io = !is_cached, .keep_cache = keeps_pages, .fh = std::exchange(handle_, 0)},
+        has_entry ? &entry : nullptr);
     co_return Status{};
   }
 
@@ -89,10 +94,11 @@ class LiveFileSystem::PendingHandle {
 void LiveFileSystem::InheritOpenFiles() {
   for (RetainedRecord& record : client_.retained_memory()->TakeInheritedRecords(RecordKind::kOpenFile)) {
     const auto file = std::make_shared<OpenFile>(connection(), client_, std::move(record));
+    const bool is_cached = mappable_files_.RestoreFile(*file);
     for (const auto& [handle, is_writable] : file->handles()) {
-      page_cache_.RestoreHandle(file->inode(), handle, is_writable);
+      if (!is_cached) page_cache_.RestoreHandle(file->inode(), handle, is_writable);
       kernel_permissions_.AddHandle(file->inode(), handle);
-      watcher_.AddHandle(file->inode(), handle, {.is_readable = true, .is_writable = is_writable});
+      watcher_.AddHandle(file->inode(), handle, {.is_readable = !is_cached, .is_writable = is_writable});
     }
     if (connection().fails_inherited_requests() && file->has_handles()) {
       file->RecordFailure(UnfinishedCause::kWriteFailed);
@@ -155,6 +161,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
       PendingHandle handle(*this, created->inode, file.flags);
       if (creation.is_open_for_writing) handle.file().RecordCreation(fuse_req_ctx(request)->pid);
       privileges_.RecordCreation(*created);
+      mappable_files_.RecordName(created->inode, name);
       co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);
     }
     if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
@@ -165,6 +172,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     ROWAN_CO_RETURN_IF_ERROR(existing);
     // After ESTALE the kernel repeats the path walk, but only once.
     if (!S_ISREG(existing->mode)) break;
+    mappable_files_.RecordName(existing->inode, name);
     co_return co_await OpenInsteadOfCreating(request, creation.directory, *existing, file.flags);
   }
   co_return MakeError(ErrorCode::kStale);
@@ -321,6 +329,7 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindOpenFile(inode.value());
   if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);
+  mappable_files_.RemoveHandle(inode, handle);
   if (file->IsWritable(handle) && co_await hidden_writers_.WaitForSuspects(inode)) {
     file->RecordFailure(UnfinishedCause::kWriterKilled);
   }

@@ -36,6 +36,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache, watcher_),
       page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this), client.retained_memory(),
                   std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_)),
+      mappable_files_(connection, nodes, client, page_cache_, options.mappable_patterns),
       moved_directories_(connection.runtime(), connection.inspector()),
       pending_truncations_(connection.runtime(), *client.retained_memory()),
       kernel_permissions_(connection, nodes, client),
@@ -162,7 +163,9 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
     // A notification of the size would make the kernel discard the check's reply too.
     std::ignore = co_await page_cache_.RefreshSize(found->inode);
   }
-  if (S_ISREG(found->mode) && IsPartial(*found)) {
+  if (S_ISREG(found->mode)) mappable_files_.RecordName(found->inode, lookup.name);
+  // An answer may precede this request, and so a write through a cached handle.
+  if (S_ISREG(found->mode) && (IsPartial(*found) || page_cache_.IsCached(found->inode))) {
     found = co_await page_cache_.PreparePartialReply(*found);
   } else if (S_ISREG(found->mode)) {
     co_await page_cache_.PrepareReply(*found);
@@ -291,6 +294,10 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   if (write_pauses_.RecordCheck(attributes.inode, thread_id)) {
     kernel_permissions_.RecordUndisturbedCheck(attributes.inode);
   }
+  // Programs take a file without blocks for one hole, although it may have dirty pages.
+  if (attributes.allocated_bytes == 0 && attributes.size > 0 && MayHaveDirtyPages(attributes.inode)) {
+    attributes.allocated_bytes = 1;
+  }
   // A path shows the same blocks on every host.
   if (!is_by_path) {
     attributes.allocated_bytes =
@@ -352,7 +359,8 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));
   }
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
-  if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
+  co_await (change.size ? mappable_files_.PrepareTruncationReply(change.inode, attributes.size)
+                        : page_cache_.PrepareBindingReply(attributes));
   page_cache_.AdoptNewerAttributes(attributes);
   page_cache_.RecordExactSize(attributes);
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);

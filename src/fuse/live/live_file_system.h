@@ -1,5 +1,5 @@
 // A live volume. Every answer is a fresh read (I5), and the kernel caches only what KernelCache allows. Only mmap and
-// splice go through the page cache, which PageCache keeps consistent.
+// splice go through the page cache, which PageCache keeps consistent. MappableFiles has the exception.
 //
 // The handlers receive inodes, which RoutingFileSystem has converted. Every id that goes to the kernel needs `nodes_`.
 #pragma once
@@ -22,6 +22,7 @@
 #include "fuse/live/split_reads.h"
 #include "fuse/live/split_writes.h"
 #include "fuse/live/write_pauses.h"
+#include "fuse/page_cache/mappable_files.h"
 #include "fuse/page_cache/page_cache.h"
 
 namespace rowan {
@@ -143,6 +144,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> CheckSambaTruncation(fuse_ino_t node, pid_t thread_id, uint64_t size);
 
   // Data: live_data_handlers.cc.
+  bool MayHaveDirtyPages(InodeId inode) const { return page_cache_.IsCached(inode) && IsOpenForWriting(inode); }
   // The attributes by which a change of data removes privileges. Those of an open file may be as old as its open.
   Task<Result<Attributes>> GetPrivileges(InodeId inode);
   // As PrivilegeRemover::PrepareChange.
@@ -157,6 +159,8 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> WriteDirectly(CallPart part, WriteData write, bool is_deferred, Buffer data);
   // For a write whose offset may be the kernel's size. kConflict unless it is certain to be the end of the file.
   Task<Status> WriteHiddenCallAtEnd(pid_t thread_id, WriteData write, bool is_deferred, Buffer data);
+  // For the write-back of a shared mapping.
+  Task<Status> WritePages(fuse_req_t request, InodeId inode, uint64_t offset, Buffer data);
   Task<Status> CheckQuota(InodeId inode, uint64_t length);
   Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
   Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
@@ -172,6 +176,7 @@ class LiveFileSystem final : public FileSystem {
   InodeWatcher watcher_;
   KernelCache kernel_cache_;
   PageCache page_cache_;
+  MappableFiles mappable_files_;
   MovedDirectories moved_directories_;
   PendingTruncations pending_truncations_;
   KernelPermissions kernel_permissions_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "client/volume_client.h"
 #include "fuse/supervisor/mount_point.h"
@@ -26,6 +27,8 @@ struct LiveMountOptions : MountOptions {
   // such threads cannot be told apart, so two that share an open file could get torn reads. Turn it on for a mount in
   // a container that cannot join the host's namespace (journal/old-kernels.md).
   bool allows_split_io = false;
+  // The names of the files that allow MAP_SHARED: see MappableFiles.
+  std::vector<std::string> mappable_patterns;
   bool can_hold_leases = true;  // ServeLiveMount sets it from the pool's options.
 };
 

@@ -53,7 +53,6 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
                                    state_.has_unsynced_data && !state_.awaits_first_data);
   }
   if (!has_writable_handles()) BeginClose();
-  PresumeLockRanges();
   if (has_pending_unlocks()) StartUnlocks({});
 }
 
@@ -318,13 +317,13 @@ void OpenFile::FailTruncation(uint64_t handle) {
 }
 
 Status OpenFile::CheckHandle(uint64_t handle) const {
-  if (!state_.failed_handles.contains(handle)) return {};
+  if (!state_.failed_handles.contains(handle)) return CheckCacheLock();
   return MakeError(ErrorCode::kIoError, "inode {} has lost buffered writes since handle {} was opened", inode(),
                    handle);
 }
 
 Status OpenFile::CheckAllHandles() const {
-  return state_.failed_handles.empty() ? Status{} : CheckHandle(*state_.failed_handles.begin());
+  return state_.failed_handles.empty() ? CheckCacheLock() : CheckHandle(*state_.failed_handles.begin());
 }
 
 void OpenFile::RecordPageWriteError(ErrorCode error) {
@@ -359,7 +358,7 @@ Task<> OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_
   signaled_writers_.RecordClose(thread_id, handle, state_.handles);
   if (signaled_writers_.has_suspects()) RetainState();
   // An empty file with a lock is a lock file, which no holder was to write.
-  if (!state_.awaits_first_data || !state_.lock_handles.empty()) co_return;
+  if (!state_.awaits_first_data || state_.lock_handles.size() > (may_have_cache_lock() ? 1 : 0)) co_return;
   const bool is_opener = thread_id != 0 && state_.writers.process_ids.contains(inspector_.FindProcess(thread_id));
   co_await state_.empty_file_holders.RecordClose(inspector_, thread_id, node, is_opener);
   RetainState();
@@ -394,7 +393,7 @@ void OpenFile::RecordResult(const MutationResult& result) {
 }
 
 Task<> OpenFile::UnchargeIfNameless() {
-  if (is_nameless_ && state_.is_unfinished && client_.feature_version() >= kFeatureVersion3) {
+  if (is_nameless_ && state_.is_unfinished) {
     std::ignore = co_await client_.Mutate(UnchargeFile{inode()});  // After a failure, Finish does it.
   }
 }
@@ -424,6 +423,7 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   std::optional<Status> result;
   while (!result) {
     ROWAN_CO_RETURN_IF_ERROR(co_await CommitUnlocks());
+    ROWAN_CO_RETURN_IF_ERROR(CheckCacheLock());
     result = co_await AddLock(lock, handle);
   }
   const Status status = *result;
@@ -531,6 +531,19 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
 }
 
 Task<Status> OpenFile::RemoveProcessLocks(uint64_t owner) { return SetLock(MakeUnlock({owner, false}), /*handle=*/0); }
+
+void OpenFile::StartCacheUnlock() {
+  if (!may_have_cache_lock()) return;
+  QueueUnlock(MakeCacheLock(LockType::kUnlocked));
+  StartUnlocks({});
+}
+
+Status OpenFile::CheckCacheLock() const {
+  if (!may_have_cache_lock() || !client_.HasLostLocks(inode())) return {};
+  return MakeError(ErrorCode::kIoError,
+                   "another host has used the mappable file with inode {} since this session expired; close it",
+                   inode());
+}
 
 void OpenFile::QueueUnlock(const FileLock& unlock) {
   state_.pending_unlocks.push_back(unlock);

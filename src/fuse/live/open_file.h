@@ -103,7 +103,8 @@ class OpenFile {
   // Call it when the open of `handle` has succeeded without its truncation. Its writes would mix with the old content,
   // so they fail too until ClearFailure.
   void FailTruncation(uint64_t handle);
-  // kIoError if `handle` has failed. Call it after a read, because the read may be what detects the loss.
+  // kIoError if `handle` has failed, or the file has lost its cache lock. Call it after a read, because the read may be
+  // what detects the loss.
   Status CheckHandle(uint64_t handle) const;
   // The same for the page cache, which all handles share.
   Status CheckAllHandles() const;
@@ -126,6 +127,8 @@ class OpenFile {
   Task<Result<FileLock>> TestLock(FileLock lock);
   // Completes when `lock` has no conflict, or with kInterrupted once `is_interrupted` returns true.
   Task<Status> WaitForLock(FileLock lock, std::function<bool()> is_interrupted);
+  // Starts to release the lock that SetLock may have taken with MakeCacheLock and handle 0.
+  void StartCacheUnlock();
   // Closing any descriptor of a file releases the process's fcntl locks on it.
   Task<Status> RemoveProcessLocks(uint64_t owner);
 
@@ -178,10 +181,10 @@ class OpenFile {
   // Queues the unlocks of what `handle` has set for a holder that has used another handle since.
   Task<> QueueInheritedUnlocks(uint64_t handle);
   void RemoveHandleRanges(FileLock range);
+  bool may_have_cache_lock() const { return state_.lock_handles.contains({kCacheLockOwner, false}); }
+  // kIoError if the cache lock has been lost, so that the kernel's pages may be outdated.
+  Status CheckCacheLock() const;
   bool HasLockRange(LockHolder holder) const;
-  // In inherited_locks.cc, for the holders that have no recorded range.
-  void PresumeLockRanges();
-  Task<> NarrowPresumedRanges(std::vector<uint64_t> owners);
   // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
   Task<std::optional<Status>> AddLock(FileLock lock, uint64_t handle);
   void QueueUnlock(const FileLock& unlock);

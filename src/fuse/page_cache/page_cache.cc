@@ -28,9 +28,6 @@ constexpr size_t kMaxParallelProbeCount = 16;
 constexpr int kMaxDropRepetitionCount = 3;
 // Further ranges are merged into one.
 constexpr size_t kMaxOutgrownRangeCount = 256;
-// For the submitter of an asynchronous write to be seen asleep outside that call.
-constexpr Duration kSubmitterTimeout = 1s;
-constexpr int kMaxSubmitterInspectionCount = 100;
 
 bool ContainsOffset(const std::vector<ByteRange>& ranges, uint64_t offset) {
   return std::ranges::any_of(ranges, [&](ByteRange range) { return offset - range.offset < range.length; });
@@ -54,23 +51,6 @@ Task<bool> ToleratesReadError(Kernel& kernel, CallPart read) {
   if (inspector.IsWaitingForPage(thread_id)) co_return true;
   co_return !read.IsOfExecutedProgram() &&
       (co_await inspector.FindSystemCall(thread_id, WaitingRequest::kOther)).kind == CallKind::kSplice;
-}
-
-// Whether the thread has left the call that has sent an unanswered write. The kernel allows that only for a write that
-// ends within its size, and so not for an append. The stack of a running thread proves nothing.
-Task<bool> HasSubmitterReturned(Kernel& kernel, pid_t thread_id) {
-  CallerInspector& inspector = kernel.inspector();
-  const TimePoint deadline = kernel.runtime().Now() + kSubmitterTimeout;
-  for (int count = 0; count < kMaxSubmitterInspectionCount && kernel.runtime().Now() < deadline;) {
-    co_await kernel.runtime().Sleep(ThreadProgress::kPollInterval);
-    const std::optional<Duration> run_time = inspector.FindRunTime(thread_id);
-    if (!run_time) co_return false;
-    if (run_time != Duration::max()) continue;
-    ++count;
-    const RequestOrigin origin = co_await inspector.FindRequestOrigin(thread_id);
-    if (origin.is_known && !origin.is_of_write && inspector.FindRunTime(thread_id) == Duration::max()) co_return true;
-  }
-  co_return false;
 }
 
 bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
@@ -165,9 +145,6 @@ struct PageCache::File : KernelInode {
   RetainedRecord record;
   // No cached page is older.
   Version page_version;
-  // A predecessor of release 0.3 has retained no sizes, so that any offset may be that of an append.
-  bool has_unknown_sizes = false;
-  size_t unknown_size_write_count = 0;  // Of the running writes that began with `has_unknown_sizes`.
   // No page from here on is cached or being read.
   uint64_t page_end_offset = 0;
   uint64_t started_read_count = 0;
@@ -207,12 +184,18 @@ std::shared_ptr<PageCache::File> PageCache::FindFile(InodeId inode) const {
   return found != open_files_.end() ? found->second : nullptr;
 }
 
+std::shared_ptr<PageCache::File> PageCache::FindDirectOrCachedFile(InodeId inode) const {
+  const auto found = cached_files_.find(inode);
+  return found != cached_files_.end() ? found->second : FindFile(inode);
+}
+
 std::optional<Attributes> PageCache::FindLastAttributes(InodeId inode) const {
-  const auto file = FindFile(inode);
+  const auto file = FindDirectOrCachedFile(inode);
   return file ? file->attributes : std::nullopt;
 }
 
 bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
+  if (IsCached(inode)) return false;  // The offset of an append is then right.
   const auto file = FindFile(inode);
   return !file || (size >= file->min_size && size <= file->GetMaxSize()) || ContainsOffset(file->outgrown_sizes, size);
 }
@@ -245,7 +228,6 @@ void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) 
     file->retained_sizes = file->record.Load<RetainedSizes>();
     file->min_size = file->retained_sizes.min_bytes;
   }
-  file->has_unknown_sizes = file->retained_sizes.max_bytes == kMaxFileBytes;
   file->size.may_be_smaller = file->was_readable = file->was_opened = file->needs_probe = true;
   file->size.max_bytes = file->data_end_offset = file->page_end_offset = kMaxFileBytes;
   file->started_read_count = file->finished_read_count = file->short_read_count = 1;
@@ -256,6 +238,40 @@ void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindFile(inode);
   if (!file || file->handle_flags.erase(handle) == 0 || !file->handle_flags.empty()) return;
   notification_waits_.Spawn(ForgetFile(file));
+}
+
+Task<Status> PageCache::BeginCaching(Attributes attributes, uint64_t handle) {
+  const InodeId inode = attributes.inode;
+  const auto file = FindOrAddFile(attributes);
+  AddHandle(*file, handle, O_RDONLY);
+  while (size_changes_.contains(inode)) co_await size_change_ended_.Wait();
+  ROWAN_CO_RETURN_IF_ERROR(co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false));
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  co_await kernel_.InvalidateContent(file->node, {});  // The kernel then also ignores all earlier replies.
+  // A mount without root cannot probe a file that nobody has open. The replies of another path walk lower the size.
+  if (file->size.MayBeLarger()) {
+    file->size.max_bytes = file->size.bytes;
+    co_return MakeError(ErrorCode::kStale);
+  }
+  closed_files_.Erase(inode);
+  cached_files_.insert(open_files_.extract(inode));
+  co_return Status{};
+}
+
+void PageCache::RestoreCaching(InodeId inode) {
+  inherited_sizes_.erase(inode);
+  cached_files_[inode] = std::make_shared<File>(KernelInode{PendingReplies(kernel_)}, inode, nodes_.GetNode(inode));
+}
+
+// A reply with another size than the kernel's would drop the pages, and a smaller one would discard stores. The kernel
+// ignores a reply that its own change has overtaken, so any size is right that is fetched after the request.
+Task<> PageCache::PrepareReplyOfCachedFile(Attributes& attributes) {
+  const Result<Attributes> current = co_await fetch_attributes_(attributes.inode);
+  if (current.ok()) {
+    attributes.size = current->size;
+  } else {
+    kernel_.InvalidateAttributes(nodes_.GetNode(attributes.inode));
+  }
 }
 
 // A notification that is under way would surprise the next open.
@@ -295,6 +311,10 @@ Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
 
 Task<> PageCache::PrepareReply(Attributes attributes) {
   if (!S_ISREG(attributes.mode)) co_return;
+  if (const auto cached = cached_files_.find(attributes.inode); cached != cached_files_.end()) {
+    if (!cached->second->IsOutdated(attributes)) cached->second->attributes = attributes;
+    co_return;
+  }
   const auto file = FindFile(attributes.inode);
   co_await (file ? Synchronize(file, attributes, Purpose::kReply) : PrepareReplyOfClosedFile(attributes));
 }
@@ -413,7 +433,8 @@ Task<bool> PageCache::WaitForSizeChange(Attributes attributes) {
     const auto file = FindFile(attributes.inode);
     return (file ? *file : FindOrAddClosedFile(attributes)).size.max_bytes > attributes.size;
   };
-  if (!size_changes_.contains(attributes.inode) || !may_have_larger_size()) co_return false;
+  if (!size_changes_.contains(attributes.inode) || IsCached(attributes.inode) || !may_have_larger_size())
+    co_return false;
   while (size_changes_.contains(attributes.inode)) co_await size_change_ended_.Wait();
   co_return true;
 }
@@ -421,6 +442,7 @@ Task<bool> PageCache::WaitForSizeChange(Attributes attributes) {
 // The reply repeats the size that the kernel already has, and no short read or growth may pass it.
 Task<> PageCache::PrepareBindingReply(Attributes& attributes) {
   if (!S_ISREG(attributes.mode)) co_return;
+  if (IsCached(attributes.inode)) co_return co_await PrepareReplyOfCachedFile(attributes);
   const auto file = FindFile(attributes.inode);
   if (!file) {
     co_await PrepareReplyOfClosedFile(attributes);
@@ -448,6 +470,7 @@ Task<> PageCache::PrepareBindingReply(Attributes& attributes) {
 }
 
 Task<> PageCache::PrepareRefreshReply(Attributes& attributes) {
+  if (IsCached(attributes.inode)) co_return co_await PrepareReplyOfCachedFile(attributes);
   const auto file = FindFile(attributes.inode);
   if (!file || file->probe_sizes.empty()) co_return co_await PrepareReply(attributes);
   attributes.size = std::min(*file->probe_sizes.begin(), file->size.bytes);
@@ -465,7 +488,9 @@ Task<Status> PageCache::RefreshSize(InodeId inode) {
 }
 
 Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
-  if (const auto file = FindFile(attributes.inode)) {
+  if (IsCached(attributes.inode)) {
+    co_await PrepareReplyOfCachedFile(attributes);
+  } else if (const auto file = FindFile(attributes.inode)) {
     const Semaphore::Permit permit = co_await LockFile(*file);
     // After a close and another open, `permit` says nothing about the short reads in progress.
     if (FindFile(file->inode) != file) co_return co_await PreparePartialReply(attributes);
@@ -771,12 +796,8 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   const auto file = FindFile(part.inode);
   if (!file) co_return co_await change;
   file->has_parallel_writes = ++file->running_write_count > 1;
-  const size_t unknown_size_count = file->has_unknown_sizes ? 1 : 0;
-  file->unknown_size_write_count += unknown_size_count;
   const absl::Cleanup finish = [&] {
     --file->running_write_count;
-    file->unknown_size_write_count -= unknown_size_count;
-    if (file->GetMaxSize() < kMaxFileBytes) file->has_unknown_sizes = false;
     // An append takes its offset under the inode's exclusive lock, and so not before this write has returned.
     file->outgrown_sizes.clear();
     file->RetainSizes();
@@ -818,11 +839,8 @@ void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
 Task<Status> PageCache::RefuseAmbiguousWrite(CallPart part) {
   const auto file = FindFile(part.inode);
   if (!file) co_return Status{};
-  const bool is_overwrite =
-      file->unknown_size_write_count > 0 && co_await HasSubmitterReturned(kernel_, part.thread_id);
   const std::string link = co_await kernel_.FindInodeLink(file->node, part.thread_id);
   ROWAN_CO_RETURN_IF_ERROR(co_await SetKernelSize(file, link, /*has_inode_lock=*/true));
-  if (is_overwrite) co_return Status{};
   // If the kernel's size cannot be lowered, every repetition would be refused.
   const bool is_repetition = std::exchange(file->refused_write_offset, part.range.offset) == part.range.offset;
   co_return is_repetition && file->size.MayBeLarger() ? Status{} : MakeError(ErrorCode::kInterrupted);
@@ -903,6 +921,11 @@ void PageCache::AdoptNewerAttributes(Attributes& attributes) const {
 
 void PageCache::RecordExactSize(const Attributes& attributes) {
   if (!S_ISREG(attributes.mode)) return;
+  if (const auto file = FindDirectOrCachedFile(attributes.inode)) {
+    if (!file->IsOutdated(attributes)) file->attributes = attributes;
+    file->preallocated_bytes = std::min(file->preallocated_bytes, attributes.size);
+  }
+  if (IsCached(attributes.inode)) return;
   const auto file = FindFile(attributes.inode);
   KernelInode& inode = file ? *file : FindOrAddClosedFile(attributes);
   if (inode.size.max_bytes > attributes.size) {
@@ -915,23 +938,21 @@ void PageCache::RecordExactSize(const Attributes& attributes) {
   inode.size = {.bytes = attributes.size,
                 .max_bytes = std::max(attributes.size, may_be_raised ? inode.size.max_bytes : 0)};
   if (!file) return;
-  if (!file->IsOutdated(attributes)) file->attributes = attributes;
   file->min_size = attributes.size;
   file->retry_deadline = TimePoint::min();
   file->refused_ranges.clear();
-  file->preallocated_bytes = std::min(file->preallocated_bytes, attributes.size);
   file->RetainSizes();
 }
 
 void PageCache::RecordAllocation(InodeId inode, uint64_t length, bool punches_hole) {
-  const auto file = FindFile(inode);
+  const auto file = FindDirectOrCachedFile(inode);
   if (!file) return;
   uint64_t& bytes = file->preallocated_bytes;
   bytes = punches_hole ? bytes - std::min(bytes, length) : std::max(bytes, length);
 }
 
 uint64_t PageCache::GetPreallocatedBytes(InodeId inode) const {
-  const auto file = FindFile(inode);
+  const auto file = FindDirectOrCachedFile(inode);
   return file ? file->preallocated_bytes : 0;
 }
 

@@ -61,6 +61,13 @@ class PageCache {
   void RestoreHandle(InodeId inode, uint64_t handle, bool is_writable);
   void RemoveHandle(InodeId inode, uint64_t handle);
 
+  // For MappableFiles, once it has the cache lock: drops all pages, and gives the kernel the file's size. Until
+  // EndCaching, the other methods then leave both alone. After kStale, the kernel's repetition of the open succeeds.
+  Task<Status> BeginCaching(Attributes attributes, uint64_t handle);
+  void RestoreCaching(InodeId inode);
+  void EndCaching(InodeId inode) { cached_files_.erase(inode); }
+  bool IsCached(InodeId inode) const { return cached_files_.contains(inode); }
+
   // Runs `read` for the pages of `part`. kInterrupted makes the kernel repeat it.
   Task<Result<BufferList>> ReadPages(CallPart part, Task<Result<BufferList>> read);
   // Call it before the reply to a direct read or an append whose data ends at `end_offset`.
@@ -77,7 +84,7 @@ class PageCache {
   // size.
   void RecordWriterReturn(InodeId inode, pid_t thread_id);
   // For a hidden write that may have RWF_APPEND, and whose offset is not the end of the file. kInterrupted, after which
-  // the kernel has the file's size for the repetition. A write that is proven to be no append is not refused.
+  // the kernel has the file's size for the repetition.
   Task<Status> RefuseAmbiguousWrite(CallPart part);
   // Call it before a truncation through a handle, which may be the kernel's own: after a failed asynchronous write, it
   // truncates the file to its cached size. Such a request never commits. It gets kInterrupted, or the result has the
@@ -146,11 +153,14 @@ class PageCache {
   };
   enum class Purpose : uint8_t { kReply, kOpenReply, kSizeRefresh, kPageRefresh };
 
+  // Null for a cached file.
   std::shared_ptr<File> FindFile(InodeId inode) const;
+  std::shared_ptr<File> FindDirectOrCachedFile(InodeId inode) const;
   std::shared_ptr<File> FindOrAddFile(const Attributes& attributes);
   void AddHandle(File& file, uint64_t handle, int flags);
   Task<> ForgetFile(std::shared_ptr<File> file);
   KernelInode& FindOrAddClosedFile(const Attributes& attributes);
+  Task<> PrepareReplyOfCachedFile(Attributes& attributes);
   Task<> PrepareReplyOfClosedFile(Attributes attributes);
   // For kSizeRefresh, pages go only if the size has changed, and otherwise also if they may be outdated.
   Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding = false);
@@ -188,6 +198,7 @@ class PageCache {
   CurrencyChecker is_content_current_;
   std::map<InodeId, RetainedRecord> inherited_sizes_;  // Until RestoreHandle.
   std::map<InodeId, std::shared_ptr<File>> open_files_;
+  std::map<InodeId, std::shared_ptr<File>> cached_files_;
   std::multiset<InodeId> size_changes_;
   WaitQueue size_change_ended_;
   Semaphore probe_slots_;

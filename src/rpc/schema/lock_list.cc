@@ -12,6 +12,10 @@ bool AreOverlapping(const FileLock& left, const FileLock& right) {
 
 bool AreConflicting(const FileLock& held, const FileLock& lock, bool is_first_lock) {
   if (lock.type == LockType::kUnlocked) return false;
+  if (IsCacheLock(held.type) || IsCacheLock(lock.type)) {
+    return std::min(held.type, lock.type) >= LockType::kMapping &&
+           (held.type != LockType::kSharedCache || lock.type != LockType::kSharedCache);
+  }
   if (held.type == LockType::kMapping) return is_first_lock || lock.type == LockType::kMapping;
   if (lock.type == LockType::kMapping) return false;
   return AreOverlapping(held, lock) && (held.type == LockType::kExclusive || lock.type == LockType::kExclusive);
@@ -41,9 +45,11 @@ LockList ReplaceLocks(const LockList& held_locks, FileLock lock) {
 
 }  // namespace
 
+bool HasCacheLock(const LockList& locks) { return std::ranges::any_of(locks, IsCacheLock, &FileLock::type); }
+
 Status ValidateLock(const FileLock& lock) {
-  if (lock.type <= LockType::kMapping && lock.first_offset <= lock.last_offset && lock.first_offset <= kMaxFileBytes &&
-      !lock.delegation_epoch) {
+  if (lock.type <= LockType::kExclusiveCache && lock.first_offset <= lock.last_offset &&
+      lock.first_offset <= kMaxFileBytes && !lock.delegation_epoch) {
     return {};
   }
   return MakeError(ErrorCode::kInvalidArgument, "lock of type {} on offsets {} to {} is invalid",

@@ -14,6 +14,12 @@ using LockList = std::vector<FileLock>;
 inline constexpr size_t kMaxLocksPerList = 4096;
 // The owner in a request for kMapping that also conflicts with other sessions' exclusive locks.
 inline constexpr uint64_t kDeferringMappingOwner = 1;
+// The owner of a session's cache lock. The kernel's lock owners are pseudorandom.
+inline constexpr uint64_t kCacheLockOwner = uint64_t{0x63616368} << 32;
+
+// `type` may be kUnlocked.
+inline FileLock MakeCacheLock(LockType type) { return {.type = type, .owner = kCacheLockOwner}; }
+bool HasCacheLock(const LockList& locks);
 
 Status ValidateLock(const FileLock& lock);
 // Returns a lock in the caller's own session that conflicts with `lock`, or one of type kUnlocked.

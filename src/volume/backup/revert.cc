@@ -5,6 +5,7 @@
 #include "volume/backup/staged_changes.h"
 #include "volume/map/difference.h"
 #include "volume/map/reclamation.h"
+#include "volume/operations/cache_locks.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
@@ -219,6 +220,7 @@ Status BeginResync(LiveVolume& volume, const CommonHistory& history, const std::
     return MakeStaleSnapshotError({volume.map.volume(), history.target_version});
   }
   ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, backup_name));
+  ROWAN_RETURN_IF_ERROR(EndAllCacheLocks(volume));
   volume.map.history().AddSnapshotReference(history.target_version);
   SetSnapshotSources(volume, history.snapshots);
   volume.header.last_inode = std::max(volume.header.last_inode, history.last_inode);
@@ -237,6 +239,7 @@ Status BeginRevert(LiveVolume& volume, const std::string& snapshot_name, const s
     return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", snapshot_name);
   }
   ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, backup_name));
+  ROWAN_RETURN_IF_ERROR(EndAllCacheLocks(volume));
   volume.map.history().AddSnapshotReference(target->version);
   volume.header.backup.revert = {target->version, backup_name};
   return {};

@@ -1,14 +1,11 @@
-// Advisory locks. One record holds all locks of one session on one inode; they are not versioned.
+// The operations on locks.
 //
-// The record of an expired session conflicts with nothing. It stays until the inode is next locked, so that its host
-// can reclaim the locks after an outage in which nobody needed them. It also outlasts its inode, because it is the only
-// proof that no other host has locked a removed file.
-//
-// A lock delegation is a record with a single FileLock, which has a `delegation_epoch`. No other open session has a
-// record on that inode.
+// A lock delegation is a FileLock with a `delegation_epoch`. It is the first of its record, which otherwise has at most
+// a cache lock. No other open session has a record on that inode.
 #include <algorithm>
 
-#include "rpc/schema/lock_list.h"
+#include "volume/operations/cache_locks.h"
+#include "volume/operations/lock_records.h"
 #include "volume/operations/sessions.h"
 
 namespace rowan::volume {
@@ -25,30 +22,6 @@ std::vector<uint64_t> ListLockIds(LiveVolume& volume, const Key& prefix, size_t 
     return ids.size() < max_count;
   });
   return ids;
-}
-
-// The locks on one inode.
-struct InodeLocks {
-  std::map<SessionId, LockList> by_open_session;
-  std::map<SessionId, LockList> by_expired_session;
-};
-
-InodeLocks LoadLocks(LiveVolume& volume, InodeId inode) {
-  InodeLocks locks;
-  if (volume.header.lock_record_count == 0) return locks;
-  const Key prefix = volume.MakeKey(VolumeTable::kLocks, inode);
-  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view value) {
-    const SessionId session(KeyReader(key.substr(prefix.view().size())).ReadInteger());
-    locks.by_open_session[session] = DecodeStored<LockList>(volume.store(), value);
-    return true;
-  });
-  for (auto position = locks.by_open_session.begin(); position != locks.by_open_session.end();) {
-    const auto record = position++;
-    if (!LoadSession(volume, record->first).exists()) {
-      locks.by_expired_session.insert(locks.by_open_session.extract(record));
-    }
-  }
-  return locks;
 }
 
 std::optional<HeldLease> FindDelegation(const InodeLocks& locks) {
@@ -78,10 +51,10 @@ FileLock FindConflict(const InodeLocks& locks, SessionId session, const FileLock
   return {};
 }
 
-void DeleteLockRecord(LiveVolume& volume, InodeId inode, SessionId session) {
-  volume.store().Delete(volume.MakeKey(VolumeTable::kLocks, inode, session));
-  volume.store().Delete(volume.MakeKey(VolumeTable::kLocksBySession, session, inode));
-  --volume.header.lock_record_count;
+// Returns `locks` and the cache lock among `held_locks`.
+LockList KeepCacheLock(LockList locks, const LockList& held_locks) {
+  std::ranges::copy_if(held_locks, std::back_inserter(locks), IsCacheLock, &FileLock::type);
+  return locks;
 }
 
 OperationResult SaveLocks(const OperationContext& context, InodeId inode, const LockList& locks, bool has_record) {
@@ -94,12 +67,17 @@ OperationResult SaveLocks(const OperationContext& context, InodeId inode, const 
     return MakeError(ErrorCode::kNoSpace, "the limits are {} locks per session and file, and {} locked files",
                      kMaxLocksPerList, kMaxLockRecords);
   }
-  volume.store().Put(volume.MakeKey(VolumeTable::kLocks, inode, context.session), EncodeToString(locks));
-  if (!has_record) {
-    volume.store().Put(volume.MakeKey(VolumeTable::kLocksBySession, context.session, inode), {});
-    ++volume.header.lock_record_count;
-  }
+  PutLockRecord(volume, inode, context.session, locks, /*is_new=*/!has_record);
   return MutationResult{.held_lock_type = GetHighestLockType(locks)};
+}
+
+Status MakeCacheConflictError(LiveVolume& volume, InodeId inode, const InodeLocks& locks, SessionId session) {
+  const auto holder = std::ranges::find_if(locks.by_open_session, [&](const auto& record) {
+    return record.first != session && GetHighestLockType(record.second) >= LockType::kMapping;
+  });
+  const SessionId holder_id = holder != locks.by_open_session.end() ? holder->first : session;
+  return MakeError(ErrorCode::kWouldBlock, "host {:?} has inode {} open", LoadSession(volume, holder_id)->host_name,
+                   inode);
 }
 
 OperationResult ReclaimLocks(const OperationContext& context, const SetLock& operation, const InodeLocks& locks) {
@@ -127,27 +105,32 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
     ROWAN_RETURN_IF_ERROR(volume.LoadInode(operation.inode));
   }
   if (operation.expired_session) return ReclaimLocks(context, operation, locks);
+  if (IsCacheLock(lock.type)) {
+    ROWAN_RETURN_IF_ERROR(CheckMayCache(context, volume.map.Load<Inode>(operation.inode).value));
+  }
+  const bool has_record = locks.by_open_session.contains(context.session);
   if (const std::optional<HeldLease> delegation = FindDelegation(locks)) {
     if (delegation->holder != context.session) {
       if (lock.type == LockType::kUnlocked) return MutationResult();
       return MakeError(ErrorCode::kRecallNeeded, "session {} grants the locks of inode {}", delegation->holder,
                        operation.inode);
     }
-    DeleteLockRecord(volume, operation.inode, context.session);
-    locks.by_open_session.clear();
+    locks.by_open_session[context.session] = KeepCacheLock({}, locks.by_open_session[context.session]);
   }
   if (const FileLock conflict = FindConflict(locks, context.session, lock, context.feature_version >= kFeatureVersion4);
       conflict.type != LockType::kUnlocked) {
+    if (IsCacheLock(lock.type)) return MakeCacheConflictError(volume, operation.inode, locks, context.session);
     return MakeError(ErrorCode::kWouldBlock, "inode {} is locked at offsets {} to {}", operation.inode,
                      conflict.first_offset, conflict.last_offset);
   }
-  const bool is_delegated =
-      operation.requests_delegation && lock.type != LockType::kUnlocked && locks.by_open_session.empty();
-  const FileLock delegation{.type = LockType::kExclusive, .delegation_epoch = volume.header.version};
   const LockList& held_locks = locks.by_open_session[context.session];
+  const bool is_delegated = operation.requests_delegation && lock.type != LockType::kUnlocked &&
+                            !IsCacheLock(lock.type) && locks.by_open_session.size() == 1 &&
+                            std::ranges::all_of(held_locks, IsCacheLock, &FileLock::type);
+  const FileLock delegation{.type = LockType::kExclusive, .delegation_epoch = volume.header.version};
   OperationResult result =
-      SaveLocks(context, operation.inode, is_delegated ? LockList{delegation} : ChangeLocks(held_locks, lock),
-                !held_locks.empty());
+      SaveLocks(context, operation.inode,
+                is_delegated ? KeepCacheLock({delegation}, held_locks) : ChangeLocks(held_locks, lock), has_record);
   if (result.ok() && is_delegated) {
     result->session = context.session;
     result->lease_epoch = delegation.delegation_epoch;
@@ -162,11 +145,17 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
 
 OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation) {
   for (const FileLock& lock : operation.locks) ROWAN_RETURN_IF_ERROR(ValidateLock(lock));
-  const std::optional<HeldLease> delegation = FindLockDelegation(context.volume, operation.inode);
+  InodeLocks locks = LoadLocks(context.volume, operation.inode);
+  const std::optional<HeldLease> delegation = FindDelegation(locks);
   if (!delegation || delegation->holder != context.session || delegation->epoch != operation.epoch) {
     return MakeError(ErrorCode::kStale, "lock delegation {} of inode {} has ended", operation.epoch, operation.inode);
   }
-  return SaveLocks(context, operation.inode, operation.locks, /*has_record=*/true);
+  // Only SetLock changes a cache lock.
+  LockList returned_locks = operation.locks;
+  std::erase_if(returned_locks, [](const FileLock& lock) { return IsCacheLock(lock.type); });
+  return SaveLocks(context, operation.inode,
+                   KeepCacheLock(std::move(returned_locks), locks.by_open_session[context.session]),
+                   /*has_record=*/true);
 }
 
 std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode) {
@@ -178,7 +167,12 @@ Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query) {
   ROWAN_RETURN_IF_ERROR(volume.LoadInode(query.inode));
   const InodeLocks locks = LoadLocks(volume, query.inode);
   if (FindDelegation(locks)) return Answer(locks.by_open_session.begin()->second.front());
-  return Answer(FindConflict(locks, query.session, query.lock, /*orders_mappings=*/true));
+  const FileLock conflict = FindConflict(locks, query.session, query.lock, /*orders_mappings=*/true);
+  const bool has_other_writer =
+      IsCacheLock(query.lock.type) &&
+      !CheckNoOtherWriter(volume, volume.map.Load<Inode>(query.inode).value, query.session).ok();
+  // A host of version 0.4 does not know the types of cache locks.
+  return Answer(has_other_writer || IsCacheLock(conflict.type) ? FileLock{.type = LockType::kMapping} : conflict);
 }
 
 void RemoveSessionLocks(const OperationContext& context, SessionId session) {

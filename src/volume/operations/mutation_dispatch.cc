@@ -2,6 +2,7 @@
 
 #include "volume/backup/mirror_target.h"
 #include "volume/backup/staged_changes.h"
+#include "volume/operations/cache_locks.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/squash_policy.h"
@@ -51,7 +52,7 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
   ++version;
   MirrorRound* const round = FindRoundOfWrite(context, operation);
   OperationResult result = round != nullptr ? ApplyMirrorWrite(context, *round, std::get<WriteData>(operation))
-                                            : ApplyUnlessLeased(context, operation);
+                                            : ApplyUnlessCached(context, operation);
   if (result.ok()) {
     result->version = context.volume.GetVisibleVersion();
   } else {
