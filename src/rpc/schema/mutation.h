@@ -10,6 +10,7 @@
 #include "rpc/schema/operation_properties.h"
 #include "rpc/schema/query.h"
 #include "rpc/schema/root_squash.h"
+#include "rpc/schema/transaction.h"
 #include "rpc/schema/unfinished.h"
 #include "rpc/schema/write_lease.h"
 
@@ -391,10 +392,62 @@ struct UnchargeFile {
   }
 };
 
+// Opens a transaction on `directory` (transaction.h). MutationResult::version is its id, and `attributes` its root.
+// This and the next three need feature version 5.
+struct BeginTransaction {
+  using Format = FrozenValueFormat;
+  InodeId directory;
+  uint32_t user_id = 0;
+  bool ends_with_session = false;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
+// Makes an open transaction kCommitting; ListTransactionsQuery then tells the outcome. It also succeeds for one that
+// is committing or committed. `user_id` must be the transaction's or root's.
+struct CommitTransaction {
+  using Format = FrozenValueFormat;
+  TransactionId id;
+  uint32_t user_id = 0;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
+// kBusy while the transaction is committing, and kConflict once it has committed.
+struct AbortTransaction {
+  using Format = FrozenValueFormat;
+  TransactionId id;
+  uint32_t user_id = 0;  // As in CommitTransaction.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
+// Lets an open transaction outlast the session with which it was to end. It has no effect on one that has ended.
+struct KeepTransaction {
+  using Format = FrozenValueFormat;
+  TransactionId id;
+  uint32_t user_id = 0;  // As in CommitTransaction.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport,
-                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid, UnchargeFile>;
+                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid, UnchargeFile,
+                 BeginTransaction, CommitTransaction, AbortTransaction, KeepTransaction>;
 
 inline OperationProperties GetProperties(const Operation& operation) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);

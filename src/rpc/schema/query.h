@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "rpc/schema/file_types.h"
 #include "rpc/schema/lease.h"
+#include "rpc/schema/transaction.h"
 #include "rpc/schema/unfinished.h"
 
 namespace rowan {
@@ -237,9 +238,9 @@ struct WatchInodeQuery {
 
 using Query = std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery,
                            ListXattrsQuery, GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery,
-                           ListSnapshotsQuery, ListUnfinishedQuery, WatchInodeQuery>;
+                           ListSnapshotsQuery, ListUnfinishedQuery, WatchInodeQuery, ListTransactionsQuery>;
 using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
-                            FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage>;
+                            FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage, TransactionList>;
 
 inline QueryProperties GetProperties(const Query& query) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, query);

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "rpc/method.h"
+#include "rpc/schema/transaction.h"
 
 namespace rowan {
 
@@ -32,6 +33,10 @@ struct VolumeSpace {
   std::optional<WallTime> mirrored_time;     // Of a mirror: MirrorStatus::source_time.
   // Of the source of mirrors: the time of the oldest version that it keeps for one of them.
   std::optional<WallTime> oldest_mirror_snapshot_time;
+  bool requires_transactions = false;
+  // The open transaction that has been idle for the longest time, without its problems.
+  std::optional<TransactionInfo> idlest_transaction;
+  uint64_t transaction_count = 0;
 };
 
 // Reads one record per block volume, and otherwise only memory.

@@ -47,6 +47,7 @@ class MapReader {
   Result<Answer> AnswerTyped(const GetUsageQuery& query);
   Result<Answer> AnswerTyped(const ListSnapshotsQuery& query);
   Result<Answer> AnswerTyped(const ListUnfinishedQuery& query);
+  static Result<Answer> AnswerTyped(const ListTransactionsQuery&) { return Answer(TransactionList()); }
   Result<Answer> AnswerTyped(const WatchInodeQuery& query) { return AnswerTyped(GetAttributesQuery{query.inode}); }
 
   VolumeMap& map_;

@@ -27,6 +27,7 @@ struct OperationContext {
   FeatureVersion feature_version = kFeatureVersion1;  // As in ShardCommand.
   bool is_buffered = false;                           // Whether the operation is a BufferedChange.
   std::string_view client_name;                       // As in Mutation.
+  BranchTag branch;                                   // Of the inodes that the operation changes.
 };
 
 using OperationResult = Result<MutationResult>;
@@ -85,6 +86,12 @@ OperationResult ApplyOperation(const OperationContext& context, const ReturnWrit
 // snapshots.cc
 OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation);
 OperationResult ApplyOperation(const OperationContext& context, const DeletePin& operation);
+
+// volume/branch/transactions.cc
+OperationResult ApplyOperation(const OperationContext& context, const BeginTransaction& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CommitTransaction& operation);
+OperationResult ApplyOperation(const OperationContext& context, const AbortTransaction& operation);
+OperationResult ApplyOperation(const OperationContext& context, const KeepTransaction& operation);
 
 // sessions.cc
 OperationResult ApplyOperation(const OperationContext& context, const OpenSession& operation);

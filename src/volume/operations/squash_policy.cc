@@ -92,6 +92,15 @@ class SquashPolicy {
     return RestrictDataChange(copy.target_inode, copy.clears_privilege_bits);
   }
 
+  // Each change in the transaction is checked by itself.
+  Status Restrict(BeginTransaction& begin) {
+    ROWAN_RETURN_IF_ERROR(RestrictUser(begin.user_id));
+    return CheckAccess(begin.directory, S_IXOTH);
+  }
+  Status Restrict(CommitTransaction& commit) { return RestrictUser(commit.user_id); }
+  Status Restrict(AbortTransaction& abort) { return RestrictUser(abort.user_id); }
+  Status Restrict(KeepTransaction& keep) { return RestrictUser(keep.user_id); }
+
   // Every operation is listed, so that a new one does not compile until it has a policy.
   Status Restrict(OpenSession&) { return {}; }
   Status Restrict(CloseSession&) { return {}; }
@@ -106,6 +115,11 @@ class SquashPolicy {
   Status Restrict(UnchargeFile&) { return {}; }
 
  private:
+  Status RestrictUser(uint32_t& user_id) const {
+    if (user_id == 0 || privilege_ == Privilege::kNobody) user_id = kNobodyId;
+    return {};
+  }
+
   std::optional<Attributes> QueryAttributes(const Query& query) {
     const Result<Answer> answer = volume_.GetReader().AnswerQuery(query);
     return answer.ok() ? std::optional(std::get<Attributes>(*answer)) : std::nullopt;
