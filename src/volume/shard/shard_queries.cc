@@ -44,7 +44,7 @@ void TouchRange(LiveVolume& volume, InodeId inode, ByteRange range) {
 template <typename T>
 void TouchOperation(LiveVolume& volume, const T& operation) {
   if constexpr (requires { operation.inode; }) volume.map.Load<Inode>(operation.inode);
-  if constexpr (requires { operation.directory; }) {
+  if constexpr (requires { LookupQuery{operation.directory, operation.name}; }) {
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.directory, operation.name});
   } else if constexpr (std::is_same_v<T, RenameEntry>) {
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.source_directory, operation.source_name});
