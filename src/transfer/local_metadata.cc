@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/timespec.h"
+#include "transfer/nfs4_acl.h"
 
 namespace rowan {
 namespace {
@@ -37,7 +38,7 @@ Result<std::vector<std::string>> ListXattrNames(const std::string& path) {
 Status ReplaceXattrs(const std::string& path, const std::map<std::string, std::string>& xattrs) {
   ROWAN_ASSIGN_OR_RETURN(const std::vector<std::string> old_names, ListXattrNames(path));
   for (const std::string& name : old_names) {
-    if (!xattrs.contains(name) && lremovexattr(path.c_str(), name.c_str()) != 0) {
+    if (!xattrs.contains(name) && !IsNfs4AclName(name) && lremovexattr(path.c_str(), name.c_str()) != 0) {
       return MakeSystemError(errno, fmt::format("cannot remove xattr {:?}", name));
     }
   }
@@ -80,11 +81,14 @@ Result<InodeMetadata> ReadLocalMetadata(int directory, const std::string& name) 
   const std::string path = GetProcPath(directory, name);
   ROWAN_ASSIGN_OR_RETURN(const std::vector<std::string> xattr_names, ListXattrNames(path));
   for (const std::string& xattr_name : xattr_names) {
+    if (IsNfs4AclName(xattr_name) && xattr_name != kNfs4AclName) continue;
     const ssize_t size = lgetxattr(path.c_str(), xattr_name.c_str(), buffer.data(), buffer.size());
-    if (size >= 0) {
-      metadata.xattrs[xattr_name].assign(buffer.data(), size);
-    } else {
+    if (size < 0) {
       metadata.xattr_error = MakeSystemError(errno, fmt::format("cannot read xattr {:?}", xattr_name));
+    } else if (xattr_name != kNfs4AclName) {
+      metadata.xattrs[xattr_name].assign(buffer.data(), size);
+    } else if (Status status = CheckNfs4AclMatchesMode({buffer.data(), static_cast<size_t>(size)}); !status.ok()) {
+      metadata.xattr_error = std::move(status);
     }
   }
   return metadata;

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 
 import pytest
@@ -422,3 +423,36 @@ def test_export_names_unfinished_files_beyond_the_list_of_a_snapshot(cluster, fu
         files.enter_context((mount / "shot/frame").open("wb", buffering=0)).write(b"half")
         [description] = cluster.run_json("export", "assets:shot", cluster.root / "copy")["unfinished_files"]
     assert '"/shot/frame"' in description
+
+
+def build_nfs4_mock(cluster, principal):
+    """Gives each local inode an NFSv4 ACL that denies reading to `principal`, and allows it to all."""
+    acl = struct.pack(">5I", 2, 1, 0, 1, len(principal)) + principal + bytes(-len(principal) % 4)
+    acl += struct.pack(">4I12s", 0, 0, 1, 9, b"EVERYONE@")
+    return build_preload(cluster, "nfs4", f"""
+static const char name[] = "system.nfs4_acl", acl[] = {{{", ".join(map(str, acl))}}};
+ssize_t llistxattr(const char* path, char* list, size_t size) {{
+  if (size > 0) memcpy(list, name, sizeof(name));
+  return sizeof(name);
+}}
+ssize_t lgetxattr(const char* path, const char* name, void* value, size_t size) {{
+  memcpy(value, acl, sizeof(acl));
+  return sizeof(acl);
+}}""")
+
+
+def test_import_refuses_an_nfs4_acl_that_names_a_user(cluster, source):
+    (source / "script.pdf").write_text("confidential")
+    result = run_rowan("import", source / "script.pdf", "assets:script.pdf", config=cluster.config, check=False,
+                       command_prefix=build_nfs4_mock(cluster, b"2002"))
+    assert result.returncode == 1
+    assert 'NFSv4 ACL has an entry for "2002"' in result.stderr
+    assert not os.listdir(cluster.mount("assets").path)
+
+
+def test_import_drops_an_nfs4_acl_that_only_restates_the_mode(cluster, source):
+    (source / "frame").write_text("public")
+    run_rowan("import", source, "assets:copy", config=cluster.config,
+              command_prefix=build_nfs4_mock(cluster, b"GROUP@"))
+    copy = cluster.mount("assets").path / "copy/frame"
+    assert (copy.read_text(), os.listxattr(copy)) == ("public", [])
