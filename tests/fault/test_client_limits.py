@@ -183,7 +183,7 @@ def get_address_space_bytes(pid):
     return int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * resource.getpagesize()
 
 
-def check_many_writes_under_limit(create_cluster, limit, headroom_bytes=HEADROOM_BYTES):
+def test_mount_survives_many_writes_under_an_address_space_limit(create_cluster):
     cluster = create_cluster("--stores", 3, "--gateways", 1)
     cluster.run("volume", "create", "files")
     mount = cluster.mount("files")
@@ -193,9 +193,9 @@ def check_many_writes_under_limit(create_cluster, limit, headroom_bytes=HEADROOM
         for file in files:
             file.write(b"x")
         # Only the serving process has the limit, so its successor completes the writes.
-        limit_bytes = headroom_bytes + (get_address_space_bytes(pid) if limit == resource.RLIMIT_AS else 0)
+        limit_bytes = HEADROOM_BYTES + get_address_space_bytes(pid)
         resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
-        resource.prlimit(pid, limit, (limit_bytes, limit_bytes))
+        resource.prlimit(pid, resource.RLIMIT_AS, (limit_bytes, limit_bytes))
 
         def has_ended_or_holds_all_writes():
             with contextlib.suppress(OSError):
@@ -218,36 +218,18 @@ def check_many_writes_under_limit(create_cluster, limit, headroom_bytes=HEADROOM
     assert mount.get_pid() == pid, log_text
 
 
-def test_mount_survives_many_writes_under_an_address_space_limit(create_cluster):
-    check_many_writes_under_limit(create_cluster, resource.RLIMIT_AS)
+def test_mount_raises_its_soft_limits(files_cluster):
+    files_cluster.command_prefix = ["prlimit", f"--fsize={HEADROOM_BYTES}:", f"--as={2 << 30}:"]
+    pid = files_cluster.mount("files").get_pid()
+    for limit in (resource.RLIMIT_FSIZE, resource.RLIMIT_AS):
+        assert resource.prlimit(pid, limit)[0] == resource.getrlimit(limit)[1]
 
 
-def test_mount_survives_many_writes_under_a_file_size_limit(create_cluster):
-    check_many_writes_under_limit(create_cluster, resource.RLIMIT_FSIZE)
-
-
-@pytest.mark.xfail(reason="stress-13: the requests in progress exceed the limit of their file", raises=AssertionError)
-def test_mount_survives_writes_that_exceed_its_file_size_limit(create_cluster):
-    check_many_writes_under_limit(create_cluster, resource.RLIMIT_FSIZE, WRITE_COUNT * WRITE_BYTES // 2)
-
-
-def test_successor_completes_the_writes_in_split_request_slots(create_cluster):
-    cluster = create_cluster("--stores", 3, "--gateways", 1)
-    cluster.run("volume", "create", "files")
-    mount = cluster.mount("files")
-    pid = mount.get_pid()
-    contents = [os.urandom(4096 if index % 2 else WRITE_BYTES) for index in range(WRITE_COUNT)]
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(WRITE_COUNT) as executor:
-        files = [stack.enter_context(open(mount.path / str(index), "wb", buffering=0)) for index in range(WRITE_COUNT)]
-        for file in files:
-            file.write(b"x")
-        resource.prlimit(pid, resource.RLIMIT_FSIZE, (HEADROOM_BYTES, HEADROOM_BYTES))
-        cluster.pause_node("gateway-0")
-        try:
-            writes = [executor.submit(os.pwrite, file.fileno(), content, 0) for file, content in zip(files, contents)]
-            wait_until(lambda: len(list_request_slot_sizes(pid)) > WRITE_COUNT, "the mount has all writes")
-            mount.kill_server()
-        finally:
-            cluster.resume_node("gateway-0")
-        assert [write.result(120) for write in writes] == [*map(len, contents)]
-    assert [(mount.path / str(index)).read_bytes() for index in range(WRITE_COUNT)] == contents
+@pytest.mark.parametrize("limit_name, ulimit_option, required_size", [("fsize", "f", "128 GiB"), ("as", "v", "3 GiB")])
+def test_mount_refuses_a_low_hard_limit(tmp_path, limit_name, ulimit_option, required_size):
+    limit_bytes = 2 << 30
+    without_capability = ["setpriv", "--bounding-set=-sys_resource"] if os.geteuid() == 0 else []
+    result = subprocess.run([*without_capability, "prlimit", f"--{limit_name}={limit_bytes}", ROWAN_BINARY, "mount",
+                             "files", tmp_path], capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert f"`ulimit -{ulimit_option}` of {limit_bytes} bytes: raise it to at least {required_size}" in result.stderr

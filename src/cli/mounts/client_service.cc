@@ -12,6 +12,7 @@
 #include "cli/mounts/state_directory.h"
 #include "client/state/fallback_directory.h"
 #include "fuse/supervisor/mount_supervisor.h"
+#include "fuse/supervisor/resource_limits.h"
 #include "fuse/supervisor/supervisor_link.h"
 #include "node/config_fields.h"
 #include "runtime/local_files.h"
@@ -137,6 +138,7 @@ void ClientServiceArguments::Declare(Command& command, NodeKind server_kind) {
 
 Status RunClientService(const GlobalOptions& options, const ClientServiceArguments& arguments,
                         const ClientService& service) {
+  if (service.serve_mount) ROWAN_RETURN_IF_ERROR(RaiseMountResourceLimits());
   ROWAN_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(options));
   ROWAN_ASSIGN_OR_RETURN(const std::string state_directory,
                          arguments.state_directory.empty()

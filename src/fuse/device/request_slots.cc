@@ -1,8 +1,6 @@
 #include "fuse/device/request_slots.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -42,12 +40,6 @@ size_t ReadUsedBytes(int file, uint64_t offset) {
                   ReadField<uint32_t>(file, offset + offsetof(RequestSlot, header.len)));
 }
 
-// The other half is left for large requests. Release 0.3 would not find a slot that has been split off.
-bool ExceedsHalfOfFileSizeLimit(size_t file_bytes) {
-  rlimit limit{};
-  return getrlimit(RLIMIT_FSIZE, &limit) == 0 && file_bytes > limit.rlim_cur / 2;
-}
-
 }  // namespace
 
 RequestSlots::RequestSlots(int file, bool receives_writes)
@@ -58,9 +50,9 @@ RequestSlots::RequestSlots(int file, bool receives_writes)
   for (uint64_t offset = 0; offset < file_bytes_;) {
     const size_t split_bytes =
         ReadField<uint16_t>(file, offset + offsetof(RequestSlot, split_page_count)) * kSplitPageBytes;
-    const ByteRange range{offset, split_bytes != 0 ? split_bytes : kSlotBytes - offset % kSlotBytes};
-    RequestSlot& slot = MapSlot(range, split_bytes != 0 ? split_bytes : SelectMappedBytes(ReadUsedBytes(file, offset)));
-    offset += range.length;
+    RequestSlot& slot =
+        MapSlot(offset, split_bytes != 0 ? split_bytes : SelectMappedBytes(ReadUsedBytes(file, offset)));
+    offset += split_bytes != 0 ? split_bytes : kSlotBytes - offset % kSlotBytes;
     slot.header.opcode == 0 ? Free(slot) : inherited_slots_.push_back(&slot);
   }
   const auto get_key = [](const RequestSlot* slot) { return std::pair(slot->header.unique, slot->header.opcode); };
@@ -104,12 +96,9 @@ RequestSlot& RequestSlots::Allocate(size_t request_bytes) {
   const size_t mapped_bytes = SelectMappedBytes(request_bytes);
   std::vector<RequestSlot*>& free_slots = free_slots_[mapped_bytes];
   if (free_slots.empty()) {
-    if (ExceedsHalfOfFileSizeLimit(file_bytes_ + kSlotBytes)) {
-      if (RequestSlot* const slot = TrySplitSlot(mapped_bytes)) return *slot;
-    }
     file_bytes_ += kSlotBytes;
     ROWAN_CHECK(ftruncate(file_, static_cast<off_t>(file_bytes_)) == 0);
-    return MapSlot({file_bytes_ - kSlotBytes, kSlotBytes}, mapped_bytes);
+    return MapSlot(file_bytes_ - kSlotBytes, mapped_bytes);
   }
   RequestSlot& slot = *free_slots.back();
   free_slots.pop_back();
@@ -117,28 +106,12 @@ RequestSlot& RequestSlots::Allocate(size_t request_bytes) {
   return slot;
 }
 
-RequestSlot* RequestSlots::TrySplitSlot(size_t mapped_bytes) {
-  const auto found = spare_ranges_.lower_bound(mapped_bytes);
-  if (found == spare_ranges_.end()) return nullptr;
-  const auto [previous_slot, offset] = found->second;
-  const ByteRange range{offset, found->first};
-  spare_ranges_.erase(found);
-  // An earlier request may have left bytes there.
-  ROWAN_CHECK(fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
-                        static_cast<off_t>(range.length)) == 0);
-  previous_slot->split_page_count = static_cast<uint16_t>(slots_.at(previous_slot) / kSplitPageBytes);
-  return &MapSlot(range, mapped_bytes);
-}
-
-RequestSlot& RequestSlots::MapSlot(ByteRange range, size_t mapped_bytes) {
+RequestSlot& RequestSlots::MapSlot(uint64_t offset, size_t mapped_bytes) {
   void* const address =
-      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_, static_cast<off_t>(range.offset));
+      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_, static_cast<off_t>(offset));
   ROWAN_CHECK(address != MAP_FAILED);
   auto* const slot = static_cast<RequestSlot*>(address);
   slots_[slot] = mapped_bytes;
-  if (range.length > mapped_bytes) {
-    spare_ranges_.emplace(range.length - mapped_bytes, std::pair(slot, range.offset + mapped_bytes));
-  }
   return *slot;
 }
 

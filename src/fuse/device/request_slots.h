@@ -3,7 +3,7 @@
 // Slots are in shared memory, and there is no moment at which a request is in neither the kernel's queue nor a slot. So
 // the successor of a killed process finds every request that awaits a reply, although the kernel never resends one.
 // All slots have the same size in the file, but a slot's mapping is only as long as the size class of its first
-// request, which saves address space. Near RLIMIT_FSIZE, the unmapped rest of a slot is split off for further slots.
+// request, which saves address space.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,7 +40,7 @@ struct RequestSlot {
   bool is_complete;
   // The kernel sends a request's INTERRUPT only once.
   bool is_interrupted;
-  // If not 0, the slot ends after this many units of 4 KiB, and another one follows.
+  // If not 0, the slot ends after this many units of 4 KiB, and another one follows. Only a predecessor of 0.4 sets it.
   uint16_t split_page_count;
   // The opcode of an empty slot is 0.
   fuse_in_header header;
@@ -67,10 +67,7 @@ class RequestSlots {
 
  private:
   RequestSlot& Allocate(size_t request_bytes);
-  // Returns null if no slot has `mapped_bytes` to spare.
-  RequestSlot* TrySplitSlot(size_t mapped_bytes);
-  // Maps the start of `range` of the file.
-  RequestSlot& MapSlot(ByteRange range, size_t mapped_bytes);
+  RequestSlot& MapSlot(uint64_t offset, size_t mapped_bytes);
   size_t& GetFreeResidentBytes(size_t mapped_bytes);
 
   const int file_;
@@ -78,8 +75,6 @@ class RequestSlots {
   SpinMutex mutex_;                                  // Guards the members below.
   absl::flat_hash_map<RequestSlot*, size_t> slots_;  // To the size of its mapping.
   size_t file_bytes_ = 0;
-  // By its length, the unmapped rest of each slot that has not been split: that slot, and the offset in the file.
-  std::multimap<size_t, std::pair<RequestSlot*, uint64_t>> spare_ranges_;
   std::vector<RequestSlot*> inherited_slots_;
   // By the size of their mappings. The most recently used is last.
   std::map<size_t, std::vector<RequestSlot*>> free_slots_;
