@@ -143,7 +143,7 @@ def test_deletions_free_the_smallest_meta_disk(create_limited_cluster):
 
 
 @pytest.mark.long_running
-def test_deleting_a_snapshot_frees_full_disks(create_limited_cluster):
+def test_purging_a_snapshot_frees_full_disks(create_limited_cluster):
     cluster, directory, disks = create_limited_cluster(400 * MIB)
     # Its volume's deleted snapshots have almost no records of their own.
     cluster.run("volume", "create", "other")
@@ -164,16 +164,17 @@ def test_deleting_a_snapshot_frees_full_disks(create_limited_cluster):
     cluster.run("snapshot", "delete", "files", "monday")
     file_count = 0
 
-    def fill_until_purged():
-        """Takes whatever space compaction frees."""
+    def fill_until_refused():
         nonlocal file_count
-        with contextlib.suppress(OSError):
-            while cluster.run_json("snapshot", "list", "files", "--deleted"):
-                create_files(directory, range(file_count, file_count + 50))
-                file_count += 50
-            return True
+        try:
+            create_files(directory, range(file_count, file_count + 50))
+        except OSError as error:
+            return error.errno == errno.ENOSPC
+        file_count += 50
+        return False
 
-    wait_until(fill_until_purged, "the snapshot is purged", TIMEOUT)
+    wait_until(fill_until_refused, "the disks are full", TIMEOUT)
+    cluster.run("snapshot", "purge", "files", "monday")
     refill_disks(cluster, directory, 200)
     cluster.run("snapshot", "restore", "other", "sunday")
 
@@ -189,7 +190,7 @@ def test_deleting_files_of_a_snapshot_frees_disks_that_have_no_headroom(create_l
         (directory / str(index)).unlink()
     for disk in disks.values():
         limit_free_space(disk, 24 * MIB)
-    cluster.run("snapshot", "delete", "files", "monday")
+    cluster.run("snapshot", "delete", "files", "monday", "--purge")
     try:
         wait_until(lambda: shutil.disk_usage(disks["meta-0"]).free > 70 * MIB, "the space has returned", 40)
     except TimeoutError as error:

@@ -146,16 +146,6 @@ def test_fsck_follows_a_volume_that_moves(create_cluster):
         assert move.returncode == 0
 
 
-def test_full_stores_purge_deleted_snapshots(create_mounted_cluster):
-    cluster, directory = create_mounted_cluster(3, "100M")
-    files = write_files(directory, 55)
-    cluster.run("snapshot", "create", "files", "monday")
-    for name in files:
-        os.truncate(directory / name, 0)
-    cluster.run("snapshot", "delete", "files", "monday")
-    write_files(directory, 55, seed="new")
-
-
 def test_release_does_not_keep_the_garbage_that_preceded_it(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "200M")
     cluster.run("node", "add", "site")

@@ -10,3 +10,6 @@
 By reading, full meta disks likewise count records that a snapshot shares with smaller deleted neighbours.
 
 **Test.** The expected failure is `test_full_stores_keep_deleted_snapshots_of_a_growing_file_that_was_copied`.
+
+**Since 0.5** nothing is purged early. This was the eighth bug of the estimate of which purge frees space, and a wrong estimate cannot be
+undone. Writes fail with ENOSPC, and `status` names the deleted snapshots (`test_snapshot_purges.py`).

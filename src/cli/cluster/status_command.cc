@@ -1,9 +1,11 @@
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
 #include "cli/access/authority.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
+#include "cli/volumes/volume_space.h"
 #include "monitor/status_json.h"
 #include "rpc/schema/catalog_admin.h"
 
@@ -64,9 +66,23 @@ void WarnOfCertificateExpiry(AdminClient& admin) {
              FormatTime(certificate->expiry_time));
 }
 
+bool IsSpaceLow(const ClusterStatus& status) {
+  const auto lacks_space = [](const NodeStatus& node) {
+    const bool has_volumes = node.info.kind == NodeKind::kMeta || node.info.kind == NodeKind::kStore;
+    return has_volumes && node.report.is_disk_unwritable;
+  };
+  return std::ranges::any_of(status.nodes, lacks_space) ||
+         std::ranges::count(status.findings, ProblemKind::kStoresFull, &Problem::kind) > 0;
+}
+
 Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::OpenAnyVersion(options));
-  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+  ROWAN_ASSIGN_OR_RETURN(ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+  if (IsSpaceLow(status)) {
+    if (const auto description = DescribeDeletedSnapshots(*admin)) {
+      status.findings.push_back({Severity::kNotice, *description});
+    }
+  }
   const FeatureVersion feature_version = admin->topology().feature_version;
   Json json = ConvertToJson(status);
   json["feature_version"] = feature_version.value();

@@ -91,6 +91,37 @@ std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std:
   return spaces;
 }
 
+std::optional<std::string> DescribeDeletedSnapshots(AdminClient& admin) {
+  constexpr size_t kMaxNameCount = 10;
+  auto volumes = admin.CallCatalog(ListVolumesRequest{});
+  if (!volumes.ok()) return std::nullopt;
+  std::set<GroupId> shards;
+  for (const VolumeOverview& volume : *volumes) shards.insert(volume.info.group);
+  std::map<VolumeId, VolumeSpace> spaces = FetchVolumeSpaces(admin, shards);
+  std::ranges::sort(*volumes, std::greater(),
+                    [&](const VolumeOverview& volume) { return spaces[volume.info.id].snapshot_bytes; });
+  uint64_t total_count = 0;
+  std::vector<std::string> names;
+  bool is_gateway_available = true;
+  for (const VolumeOverview& volume : *volumes) {
+    const uint64_t count = spaces[volume.info.id].deleted_snapshot_count;
+    total_count += count;
+    if (count == 0 || names.size() >= kMaxNameCount || !is_gateway_available) continue;
+    const auto snapshots = admin.RunVolumeQuery(volume.info, ListSnapshotsQuery{.lists_deleted = true});
+    is_gateway_available = snapshots.ok();
+    if (!snapshots.ok()) continue;
+    for (const SnapshotInfo& snapshot : *snapshots) {
+      if (names.size() < kMaxNameCount) names.push_back(fmt::format("{}@{}", volume.info.name, snapshot.name));
+    }
+  }
+  if (total_count == 0) return std::nullopt;
+  if (total_count > names.size()) names.push_back(fmt::format("{} not listed here", total_count - names.size()));
+  return fmt::format(
+      "deleted snapshots keep their space for a day ({}); to free it now, run `rowan snapshot purge VOLUME NAME`, or "
+      "for all of them `rowan gc --purge-deleted-snapshots`",
+      fmt::join(names, ", "));
+}
+
 std::string FormatQuota(uint64_t quota_bytes) { return quota_bytes > 0 ? FormatSize(quota_bytes) : "unlimited"; }
 
 void AddUsageCommand(Command& volume_group) {

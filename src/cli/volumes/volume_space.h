@@ -1,6 +1,7 @@
 // Who uses the space: the figures of `rowan volume list` and `show`, and the command `rowan volume usage`.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "admin/admin_client.h"
@@ -11,6 +12,9 @@ namespace rowan {
 
 // Asks all `shards` concurrently. It omits the volumes of a shard that does not answer within a few seconds.
 std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std::set<GroupId>& shards);
+
+// For an operator who is short of space: the deleted snapshots, and how to purge them. Nothing if none is found.
+std::optional<std::string> DescribeDeletedSnapshots(AdminClient& admin);
 
 // A `quota_bytes` of 0 is unlimited.
 std::string FormatQuota(uint64_t quota_bytes);

@@ -42,9 +42,7 @@ void CompactionPacer::RecordFills(std::span<const StoreFill> fills, uint32_t dat
     if (store_fill < kMaxReachableFill) max_store_fill_ = std::max(max_store_fill_, store_fill);
   }
   if (capacity_bytes == 0) return;
-  const size_t previous_store_count = std::exchange(reporting_stores_, {}).size();
-  for (const StoreFill& fill : fills) reporting_stores_.insert(fill.store);
-  if (previous_store_count != reporting_stores_.size()) {
+  if (std::exchange(reporting_store_count_, fills.size()) != fills.size()) {
     growing_report_count_ = 0;
   } else {
     growing_report_count_ =

@@ -42,8 +42,6 @@ class CompactionPacer {
   // True if the stores are above kEagerStoreFill and filling up, or too full to grow, so writes are about to wait for
   // space.
   bool IsSpaceRunningOut() const { return store_fill_ >= (growing_report_count_ > 0 ? kEagerStoreFill : 0.95); }
-  // Those that the last fills describe.
-  const std::set<NodeId>& reporting_stores() const { return reporting_stores_; }
   // True if the stores have stayed above kEagerStoreFill for a minute in which compaction kept finding work.
   bool IsBehind(TimePoint now) const;
 
@@ -56,7 +54,7 @@ class CompactionPacer {
   double overhead_ = GetStorageOverhead(1);
   double store_fill_ = 0;
   double max_store_fill_ = 0;
-  std::set<NodeId> reporting_stores_;
+  size_t reporting_store_count_ = 0;
   uint64_t free_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t unreported_bytes_ = 0;

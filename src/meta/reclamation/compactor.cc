@@ -19,8 +19,6 @@ constexpr Duration kMinPassInterval = 1s;
 constexpr Duration kShortGracePeriod = 500ms;
 // Candidates wait at most this long for others to fill the window, because their sources may die meanwhile.
 constexpr Duration kMaxScanDuration = 50ms;
-// From here on some stores refuse writes.
-constexpr double kFullStoreFill = 0.98;
 constexpr Duration kMaxPublishDelay = 2s;
 constexpr uint64_t kMinPublishGarbageBytes = 4 * kMiB;
 constexpr size_t kMaxPagesPerStep = 256;
@@ -75,22 +73,6 @@ std::vector<std::vector<CompactionCandidate>> GroupBySourceObject(std::span<cons
   std::ranges::sort(batches, {},
                     [&](const auto& batch) { return bytes_by_object.at(batch.front().extents.front().source.object); });
   return batches;
-}
-
-// Counts the failure domains with a member of a placement group that has not reported, and so may be empty. One such
-// domain cannot take a write without the others.
-size_t CountSilentDomains(const Topology& topology, const std::set<NodeId>& reporting_stores) {
-  std::set<std::string_view> domains;
-  for (const PlacementGroup& group : topology.placement_groups) {
-    for (const NodeId store : group.stores) {
-      const auto node = topology.nodes.find(store);
-      if (node != topology.nodes.end() && node->second.state == NodeState::kActive &&
-          !reporting_stores.contains(store)) {
-        domains.insert(node->second.failure_domain);
-      }
-    }
-  }
-  return domains.size();
 }
 
 }  // namespace
@@ -153,11 +135,6 @@ Task<> Compactor::Run() {
     if (!is_regular && pacer_.store_fill() <= kLazyStoreFill) continue;
     const Status status = co_await RunPeriodicPass(is_regular);
     if (is_regular) completed_pass_start_time_ = start_time;
-    // A write that waits for space asks only its own shard.
-    if (is_regular && pacer_.store_fill() >= kFullStoreFill &&
-        CountSilentDomains(context_.cluster.topology(), pacer_.reporting_stores()) <= 1) {
-      std::ignore = co_await collector_.PurgeDeletedSnapshots();
-    }
     if (!status.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), status);
     if (is_regular) regular_time = runtime.Now() + options_.compaction_interval;
   }

@@ -13,9 +13,6 @@ constexpr size_t kMaxListedInodes = 64 * 1024;
 constexpr size_t kInodesPerYield = 256;
 constexpr Duration kMaxRoundDuration = 3s;
 constexpr Duration kWatermarkPollInterval = 100ms;
-constexpr Duration kMetaDiskPollInterval = 1s;
-// A purge cannot be undone, so it waits for the compaction of earlier deletions, and for a brief shortage to end.
-constexpr Duration kMaxMetaDiskShortage = 15s;
 
 }  // namespace
 
@@ -28,7 +25,6 @@ GarbageCollector::GarbageCollector(Runtime& runtime, Shard& shard, LeaseAuthorit
       payload_(payload),
       options_(options) {
   tasks_.Spawn(Run());
-  tasks_.Spawn(WatchMetaDisks());
 }
 
 Task<> GarbageCollector::Run() {
@@ -62,64 +58,6 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
     is_waiting = waits_for_watermarks && has_recent_objects && !report.has_more_work;
   } while ((report.has_more_work || is_waiting) && runtime_.Now() < deadline);
   co_return report;
-}
-
-Task<Result<GarbageCollector::Purges>> GarbageCollector::ListPurges(DeletedSnapshotScan::Target target) {
-  Purges purges;
-  for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
-    const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
-    if (!summary.ok() || !summary->has_deleted_snapshots) continue;
-    DeletedSnapshotScan scan{.target = target};
-    const auto continue_scan = [&](ShardState& state) {
-      return state.garbage().ContinueDeletedSnapshotScan(volume, scan);
-    };
-    while (true) {
-      ROWAN_CO_ASSIGN_OR_RETURN(scan, co_await shard_.RunScan(continue_scan));
-      if (scan.cursor.empty()) break;
-      co_await runtime_.Yield();
-    }
-    for (const auto& [name, time] : scan.deletion_times) {
-      purges.emplace(time, PurgeSnapshotCommand{.group = shard_.group().id(), .volume = volume, .name = name});
-    }
-  }
-  co_return purges;
-}
-
-Task<> GarbageCollector::ProposeOldestPurges(Purges& purges, std::string_view reason) {
-  const WallTime oldest_time = purges.begin()->first;
-  const WallTime max_time = oldest_time + std::max(Duration::zero(), runtime_.GetWallTime() - oldest_time) / 2;
-  for (; !purges.empty() && purges.begin()->first <= max_time; purges.erase(purges.begin())) {
-    const PurgeSnapshotCommand& purge = purges.begin()->second;
-    // It may have been restored or purged meanwhile.
-    if (!(co_await shard_.ProposeInTerm(term_, purge)).ok()) continue;
-    LogWarning("{}, so the deleted snapshot {:?} of volume {} has been purged", reason, purge.name, purge.volume);
-  }
-}
-
-Task<Result<bool>> GarbageCollector::PurgeDeletedSnapshots() {
-  ROWAN_CO_ASSIGN_OR_RETURN(Purges purges, co_await ListPurges(DeletedSnapshotScan::Target::kStores));
-  while (!purges.empty()) {
-    co_await ProposeOldestPurges(purges, "the stores are full");
-    ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport report, co_await Collect(Duration::zero()));
-    if (report.deleted_bytes > 0 || report.has_more_work) co_return true;
-  }
-  co_return false;
-}
-
-Task<> GarbageCollector::WatchMetaDisks() {
-  for (TimePoint shortage_start_time = runtime_.Now();;) {
-    co_await runtime_.Sleep(kMetaDiskPollInterval);
-    // Records that are being reclaimed may end the shortage.
-    if (!shard_.group().HasQuorumReportedLowSpace() || shard_.state().garbage().HasReclaimableRecords()) {
-      shortage_start_time = runtime_.Now();
-    }
-    if (runtime_.Now() - shortage_start_time < kMaxMetaDiskShortage) continue;
-    Result<Purges> purges = co_await ListPurges(DeletedSnapshotScan::Target::kMetaDisks);
-    if (purges.ok() && !purges->empty() && shard_.group().HasQuorumReportedLowSpace()) {
-      co_await ProposeOldestPurges(*purges, "the meta servers' disks are full");
-    }
-    shortage_start_time = runtime_.Now();
-  }
 }
 
 Task<Status> GarbageCollector::ProposeReclamation() {

@@ -16,18 +16,10 @@ class GarbageCollector {
 
   // One bounded round. With `waits_for_watermarks`, it also deletes objects that were written within the last second.
   Task<Result<GarbageReport>> Collect(Duration grace_period, bool waits_for_watermarks = false);
-  // For full stores: purges deleted snapshots, roughly the oldest first, until that frees space. False if it does not.
-  Task<Result<bool>> PurgeDeletedSnapshots();
   bool HasDeletedSince(TimePoint time) const { return last_deletion_time_ >= time; }
 
  private:
   Task<> Run();
-  using Purges = std::multimap<WallTime, PurgeSnapshotCommand>;  // By deletion time.
-  // Lists the deleted snapshots whose purge would free space on `target`.
-  Task<Result<Purges>> ListPurges(DeletedSnapshotScan::Target target);
-  // Takes from `purges`, which is not empty, those that are at least half as old as the oldest, and proposes them.
-  Task<> ProposeOldestPurges(Purges& purges, std::string_view reason);
-  Task<> WatchMetaDisks();
   Task<Status> FreeInodes(VolumeId volume);
   Task<Status> ProposeReclamation();
   Task<Status> DeleteDeadObjects(Duration grace_period, GarbageReport& report);

@@ -66,9 +66,7 @@ Task<Result<bool>> SpaceReclaimer::FreeSpace() {
     if (idle_pass_count == kMaxIdlePasses) {
       // The write failed before `start_time`, so the period counts from there however long the passes took.
       const Duration period = GetRetryPeriod(rewriter_, start_time);
-      if (has_relocated || collector_.HasDeletedSince(start_time - period)) co_return true;
-      // Only when the write would otherwise fail, because these snapshots can still be restored.
-      co_return co_await collector_.PurgeDeletedSnapshots();
+      co_return has_relocated || collector_.HasDeletedSince(start_time - period);
     }
   }
   co_return true;

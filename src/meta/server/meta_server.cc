@@ -141,6 +141,7 @@ struct MetaServer::State {
     // The groups learn of freed space a little later, and act on the shortage until then.
     const auto lacks_space = [](const auto& entry) { return entry.second.report.is_disk_unwritable; };
     if (reserve.is_space_low() || std::ranges::any_of(groups, lacks_space)) {
+      report.is_disk_unwritable = true;
       report.AddProblem(Severity::kDegraded,
                         "its disk is nearly full, and writes fail once a quorum needs it; free disk space");
     }

@@ -70,24 +70,6 @@ struct ForwardTotals {
   uint64_t garbage_bytes = 0;  // The part of the targets that no forward names.
 };
 
-// The search for a volume's deleted snapshots whose purge would free space.
-struct DeletedSnapshotScan {
-  enum class Target : uint8_t { kStores, kMetaDisks };
-  struct SharedObject {
-    uint64_t byte_count = 0;  // At least the references that the purge of `versions` would remove.
-    std::set<Version> versions;
-  };
-
-  Target target = Target::kStores;
-  std::string cursor;                              // Empty at the start and at the end.
-  std::set<Version> versions;                      // Those found so far.
-  std::map<std::string, WallTime> deletion_times;  // By name. Set at the end.
-  // For kStores: the objects that have enough other references so far, as after a copy of their file.
-  std::map<ObjectId, SharedObject> shared_objects;
-  // For kMetaDisks: the bytes of each version's records that no kept snapshot has.
-  std::map<Version, uint64_t> record_bytes;
-};
-
 namespace volume {
 
 struct LiveShard;
@@ -115,8 +97,6 @@ class ShardGarbage {
   SealPoint GetSealPoint() const;
   // Returns up to `max_count` objects that were referenced and are now dead, oldest first. ForgetObjects removes them.
   std::vector<DeadObject> ListDeadObjects(size_t max_count);
-  // Examines one more page of the history of the volume `id`.
-  DeletedSnapshotScan ContinueDeletedSnapshotScan(VolumeId id, DeletedSnapshotScan scan);
   // Returns live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the
   // shard, each with bounded work. The call that ends a pass returns nullopt. One in which a read misses
   // (WriteBehindStore::RunWithoutDisk) does not advance.
