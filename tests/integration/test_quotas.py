@@ -90,7 +90,6 @@ def test_waiting_write_does_not_take_the_room_of_a_paused_host(write_beside_paus
     assert os.stat(file.name).st_size == 8192
 
 
-@pytest.mark.xfail(reason="quota-1: the wait for a silent host's allowance ends after 20 s", raises=AssertionError)
 def test_write_beside_a_long_paused_host_fails_only_at_the_quota(write_beside_paused_host):
     error, _ = write_beside_paused_host
     assert error.errno == errno.EDQUOT

@@ -17,3 +17,6 @@ that host's session expires. The shard cannot know how much of the allowance the
 **Tests.** `test_quota_can_be_filled_while_a_buffering_host_is_paused`, `test_late_write_of_a_paused_host_keeps_its_room` and
 `test_waiting_write_does_not_take_the_room_of_a_paused_host`. The expected failure is
 `test_write_beside_a_long_paused_host_fails_only_at_the_quota`.
+
+**Since 0.5** the wait ends with EDQUOT, which is true of reserved bytes, and that test passes. The wait itself stays. Without it a pause of 6 s
+would fail writes that fit, and a wait for `--io-timeout` is the failed attempt above.

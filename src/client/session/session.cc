@@ -284,12 +284,13 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       if (!hold_deadline) hold_deadline = pool_.runtime().Now() + *options.hold_timeout;
       if (pool_.runtime().Now() >= *hold_deadline) co_return error;
     }
-    bool has_quota_wait_ended = false;
     if (error.cause == ErrorCause::kRetainedQuota && pool_.options().io_timeout != Duration::zero()) {
       if (!quota_deadline) quota_deadline = pool_.runtime().Now() + kRetainedQuotaTimeout;
-      has_quota_wait_ended = pool_.runtime().Now() >= *quota_deadline;
+      if (pool_.runtime().Now() >= *quota_deadline && !is_outcome_unknown) {
+        co_return Status{ErrorCode::kQuotaExceeded, error.message};
+      }
     }
-    if (!has_quota_wait_ended && co_await attempts.PrepareRetry(error)) continue;
+    if (co_await attempts.PrepareRetry(error)) continue;
 
     // The last attempt may have gone to a dead gateway, whose error would hide that the live one is fenced.
     if (!fence_error.ok() && error.code == ErrorCode::kUnavailable) {
