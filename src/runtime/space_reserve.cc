@@ -91,17 +91,26 @@ Task<Status> SpaceReserve::RestoreStartupReserve() {
     std::ignore = co_await runtime_.disk().ReserveInodes(path_ + kInodeDirectorySuffix, kReservedInodeCount);
     ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
     if (space.available_bytes > 0) co_return co_await FillFile(path_, std::min(reserve_bytes_, space.available_bytes));
-    // Root may still write the reserved blocks of ext4. Only kNoSpace tells the limit, and it fails a whole write.
-    for (uint64_t step = 1; step <= kRestorationStepCount; ++step) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await FillFile(path_, reserve_bytes_ * step / kRestorationStepCount));
-    }
-    co_return Status();
+    co_return co_await FillFileInSteps(path_, reserve_bytes_);
   }
   if (reserve_bytes_ <= kStartupReserveBytes) co_return Status();
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
-  // The rest is for the records of an election.
-  const uint64_t size_bytes = std::min(kStartupReserveBytes, space.available_bytes / 8 * 7);
-  co_return co_await FillFile(path_ + kStartupFileSuffix, size_bytes);
+  const std::string path = path_ + kStartupFileSuffix;
+  // The last eighth of the space is for the records of an election.
+  if (space.available_bytes > 0) {
+    co_return co_await FillFile(path, std::min(kStartupReserveBytes, space.available_bytes / 8 * 7));
+  }
+  std::ignore = co_await FillFileInSteps(path, kStartupReserveBytes / 7 * 8);
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto file, co_await runtime_.disk().OpenFile(path, Disk::OpenMode::kExisting));
+  co_return co_await file->Truncate(file->GetSize() / 8 * 7);
+}
+
+// Root may still write the reserved blocks of ext4. Only kNoSpace tells the limit, and it fails a whole write.
+Task<Status> SpaceReserve::FillFileInSteps(std::string path, uint64_t size_bytes) {
+  for (uint64_t step = 1; step <= kRestorationStepCount; ++step) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await FillFile(path, size_bytes * step / kRestorationStepCount));
+  }
+  co_return Status();
 }
 
 }  // namespace rowan

@@ -42,6 +42,7 @@ class SpaceReserve {
   Task<Status> Refresh();
   Task<Status> Allocate();
   Task<Status> FillFile(std::string path, uint64_t size_bytes);
+  Task<Status> FillFileInSteps(std::string path, uint64_t size_bytes);
 
   Runtime& runtime_;
   const std::string path_;

@@ -7,6 +7,8 @@ namespace {
 
 // Requests check the maps themselves, so this delays only the recovery.
 constexpr Duration kMonitorInterval = 500ms;
+// Opening the maps and the payload's index writes a few small files, also if another program has filled the disk.
+constexpr uint64_t kReserveBytes = kMiB;
 
 }  // namespace
 
@@ -19,21 +21,36 @@ SiteStorage::Staging::Staging(SiteStorage& storage, std::unique_ptr<MapStore> op
 SiteStorage::SiteStorage(NodeContext context, const SiteOptions& options)
     : context_(context),
       options_(options),
+      reserve_(context.runtime, "site", kReserveBytes),
       follower_(context, SiteOptions::kProgressInterval, std::bind_front(&SiteStorage::FillSyncRequest, this),
                 plan_changed_) {}
 
 Task<Status> SiteStorage::Start() {
+  Status status = co_await OpenPayloadAndMaps();
+  if (status.code == ErrorCode::kNoSpace) {
+    co_await reserve_.ReleaseForStartup();
+    status = co_await OpenPayloadAndMaps();
+    // The program that has filled the disk would take this space, which the next start needs too.
+    std::ignore = co_await reserve_.RestoreStartupReserve();
+  }
+  ROWAN_CO_RETURN_IF_ERROR(status);
+  context_.cluster.SetReportFiller(std::bind_front(&SiteStorage::FillNodeReport, this));
+  follower_.Start();
+  tasks_.Spawn(MonitorMaps());
+  tasks_.Spawn(reserve_.Maintain());
+  co_return {};
+}
+
+Task<Status> SiteStorage::OpenPayloadAndMaps() {
   // New maps are followed by a sweep for orphans.
   const auto may_be_referenced = [this](const ObjectId& object) {
     return !staging_ || staging_->maps->replica().IsObjectReferenced(object) || !CheckMaps().ok();
   };
   const SitePayload::Callbacks callbacks{may_be_referenced, std::bind_front(&SiteStorage::RecordPresence, this)};
-  ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_, callbacks));
-  ROWAN_CO_RETURN_IF_ERROR(co_await OpenMaps());
-  context_.cluster.SetReportFiller(std::bind_front(&SiteStorage::FillNodeReport, this));
-  follower_.Start();
-  tasks_.Spawn(MonitorMaps());
-  co_return {};
+  if (payload_ == nullptr) {
+    ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_, callbacks));
+  }
+  co_return co_await OpenMaps();
 }
 
 Task<Status> SiteStorage::OpenMaps() {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "runtime/space_reserve.h"
 #include "site/map_verifier.h"
 #include "site/stager.h"
 
@@ -41,6 +42,7 @@ class SiteStorage {
     Stager stager;
   };
 
+  Task<Status> OpenPayloadAndMaps();
   Task<Status> OpenMaps();
   Status CheckMaps() const;
   Status RefuseUnstagedView(const View& view);
@@ -56,6 +58,7 @@ class SiteStorage {
   bool has_presence_changed_ = false;  // Since MonitorMaps last flushed the maps.
   WaitQueue plan_changed_;
   WaitQueue transfer_advanced_;
+  SpaceReserve reserve_;
   std::unique_ptr<SitePayload> payload_;
   PlanFollower follower_;
   ReadAdvisor advisor_;

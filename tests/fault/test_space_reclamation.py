@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -219,11 +220,12 @@ def test_store_restarts_repeatedly_on_a_file_system_that_stays_full(create_clust
 
 @pytest.fixture
 def ext4_cluster(request, create_cluster, tmp_path):
-    """A cluster whose store-2 is on a default ext4 file system, and the mount point of that."""
+    """A cluster with a node (by default store-2) on a default ext4 file system, and the mount point of that."""
     if os.geteuid() != 0:
         pytest.skip("mounting a file system needs root")
+    name = getattr(request, "param", "store-2")
     cluster = create_cluster("--stores", 3, "--gateways", 1)
-    cluster.stop_node("store-2")
+    cluster.stop_node(name)
     image, directory = tmp_path / "image", tmp_path / "disk"
     directory.mkdir()
     subprocess.run(["truncate", "-s", "300M", image], check=True)
@@ -231,12 +233,12 @@ def ext4_cluster(request, create_cluster, tmp_path):
     subprocess.run(["mount", "-o", "loop", image, directory], check=True)
     request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", directory], check=True))
     image.unlink()
-    data_directory = cluster.get_node_directory("store-2") / "data"
+    data_directory = cluster.get_node_directory(name) / "data"
     subprocess.run(["mv", data_directory, directory], check=True)
     data_directory.symlink_to(directory / "data")
-    cluster.start_node("store-2")
+    cluster.start_node(name)
     cluster.wait_until_healthy(TIMEOUT)
-    wait_until((data_directory / "objects/reserve-inodes").exists, "store-2 has its reserve")
+    wait_until(lambda: any(data_directory.glob("*/reserve-inodes")), f"{name} has its reserve")
     return cluster, directory
 
 
@@ -261,6 +263,17 @@ def test_store_restarts_repeatedly_on_ext4_whose_reserved_blocks_are_full(ext4_c
         cluster.stop_node("store-2")
         fill_ext4(directory)
         check_store_starts(cluster, "store-2")
+
+
+@pytest.mark.parametrize("ext4_cluster", ["meta-2"], indirect=True)
+def test_meta_server_restarts_repeatedly_on_ext4_whose_reserved_blocks_are_full(ext4_cluster):
+    cluster, directory = ext4_cluster
+    for _ in range(5):
+        cluster.stop_node("meta-2")
+        fill_ext4(directory)
+        cluster.start_node("meta-2")
+        time.sleep(2)  # It opens its groups after it has begun to serve.
+        assert not [line for line in cluster.read_logs()["meta-2"] if "cannot open" in line]
 
 
 @pytest.mark.xfail(reason="gate10-5: the freed reserve returns to the reserved blocks", raises=AssertionError,
@@ -307,3 +320,28 @@ def test_file_systems_that_another_program_fills(cluster, mount_tmpfs, role):
     files |= wait_until(write_new_files, "writes succeed again", TIMEOUT)
     cluster.wait_until_healthy(TIMEOUT)
     verify_files(cluster, files)
+
+
+def test_site_restarts_and_serves_on_a_full_disk(create_cluster, fuse, tmp_path, request):
+    if os.geteuid() != 0:
+        pytest.skip("mounting a tmpfs needs root")
+    cluster = create_cluster("--stores", 3, "--gateways", 1)
+    cluster.run("node", "add", "site")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100M", "tmpfs", tmp_path], check=True)
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", tmp_path], check=True))
+    data_directory = cluster.get_node_directory("site-0") / "data"
+    cluster.stop_node("site-0")
+    shutil.move(data_directory, tmp_path)
+    data_directory.symlink_to(tmp_path / "data")
+    cluster.start()
+    cluster.run("volume", "create", "assets")
+    files = write_files(cluster.mount("assets").path, 5)
+    cluster.run("release", "publish", "assets")
+    for _ in range(2):
+        cluster.kill_nodes("site-0")
+        with (tmp_path / "filler").open("ab", buffering=0) as filler, pytest.raises(OSError, match="No space"):
+            while True:
+                filler.write(bytes(MIB))
+        cluster.start_node("site-0")
+        release = cluster.mount_release("assets").path / "current/assets"
+        assert {name: (release / name).read_bytes() for name in files} == files

@@ -7,3 +7,5 @@
 - **Test:** `test_store_restarts_repeatedly_on_ext4_whose_reserved_blocks_are_full`.
 - **What remains:** A meta server's startup reserve is not restored in this case; it restarted 4 times nonetheless. The restored
   reserve takes all free space, so a collection just after such a start can fail once.
+
+**Since 0.5** a meta server restores its startup reserve in steps too (`test_meta_server_restarts_repeatedly_on_ext4_whose_reserved_blocks_are_full`).
