@@ -147,9 +147,12 @@ Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, c
 
 Task<Result<std::unique_ptr<VolumeClient>>> VolumeClient::Open(ServerPool& pool, VolumeClientOptions options) {
   const std::string name = options.volume_name;
+  const TimePoint start_time = pool.runtime().Now();
   auto client = co_await OpenClient(pool, std::move(options));
   if (!IsRetryable(client.code())) co_return client;
-  co_return MakeError(ErrorCode::kUnavailable, "cannot open volume {:?}: {}", name, client.status());
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "cannot open volume {:?}: no attempt has succeeded in {:.0f} s; the last error: {}", name,
+                      ConvertToSeconds(pool.runtime().Now() - start_time), client.status());
 }
 
 }  // namespace rowan

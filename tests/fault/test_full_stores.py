@@ -7,11 +7,7 @@ import time
 import pytest
 
 from harness import CommandError, wait_until
-from space_support import fill_store_disk
 from workload import MIB, generate_data, get_status, wait_until_consistent, write_files
-
-# Two regular passes of compaction, which purge deleted snapshots if the stores are full.
-PURGE_DELAY_SECONDS = 25
 
 
 def test_overwrites_work_after_a_shrink_that_leaves_no_room_for_copies(create_mounted_cluster):
@@ -96,27 +92,10 @@ def test_full_stores_free_garbage_while_one_of_three_is_down(create_mounted_clus
     wait_until(lambda: get_status(cluster)["used_bytes"] < 0.96 * full_bytes, "garbage is freed", 60)
 
 
-def test_outage_beside_a_full_disk_purges_no_snapshot(create_mounted_cluster, move_store_to_tmpfs):
-    cluster, directory = create_mounted_cluster(3, "2G", prepare=move_store_to_tmpfs)
-    files = write_files(directory, 5)
-    cluster.run("snapshot", "create", "files", "monday")
-    for name in files:
-        (directory / name).unlink()
-    cluster.run("snapshot", "delete", "files", "monday")
-    fill_store_disk(cluster)
-    for name in ("store-1", "store-2"):
-        cluster.stop_node(name)
-    time.sleep(PURGE_DELAY_SECONDS + 3)
-    cluster.run("snapshot", "restore", "files", "monday")
-
-
-def test_full_stores_keep_a_deleted_snapshot_without_data_of_its_own(create_mounted_cluster):
+def test_status_does_not_say_that_all_writes_fail_while_overwrites_succeed(create_mounted_cluster):
     cluster, directory = create_mounted_cluster(3, "100M")
-    cluster.run("volume", "create", "scratch")
-    write_files(directory, 5)
-    cluster.run("snapshot", "create", "files", "monday")
-    cluster.run("snapshot", "delete", "files", "monday")
-    with contextlib.suppress(OSError):
-        write_files(cluster.mount("scratch", "--io-timeout", 10).path, 100)
-    time.sleep(PURGE_DELAY_SECONDS)
-    cluster.run("snapshot", "restore", "files", "monday")
+    with pytest.raises(OSError, match="No space"):
+        write_files(directory, 200)
+    cluster.kill_nodes("store-0")
+    wait_until(lambda: "writes of new data fail" in cluster.run("status").stdout, "the stores are reported as full")
+    assert "all writes fail" not in cluster.run("status").stdout

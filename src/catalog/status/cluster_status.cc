@@ -172,8 +172,9 @@ Task<Status> CheckNodeMayLeave(CatalogReplica& replica, NodeMonitor& monitor, st
   const NodeInfo* node = FindNodeByName(replica.state().topology, name);
   // The last heartbeat of a voter does not show that it has just failed.
   const bool checks_nodes = node != nullptr && node->kind == NodeKind::kMeta && state == NodeState::kRemoved;
-  // Nor does that of a store show the latest writes.
-  if (node != nullptr && node->kind == NodeKind::kStore && state == NodeState::kDraining) {
+  // Nor does that of a store show the latest writes, or the end of its drain. A new leader has none at all.
+  if (node != nullptr && node->kind == NodeKind::kStore &&
+      (state == NodeState::kDraining || (node->state == NodeState::kDraining && node->is_live))) {
     co_await WaitForStoreReports(replica, monitor);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Observations observations,

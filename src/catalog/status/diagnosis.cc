@@ -228,6 +228,13 @@ class Diagnosis {
       const NodeReport* report = observations_.FindReport(store);
       return is_down(store) || (report != nullptr && report->is_disk_unwritable);
     };
+    // A store reports its disk from 95% on, but takes overwrites, and new data until it is full.
+    const auto refuses_all_writes = [&](NodeId store) {
+      const NodeReport* report = observations_.FindReport(store);
+      return is_down(store) ||
+             (is_unwritable(store) && report->used_bytes <= report->capacity_bytes - report->capacity_bytes / 20);
+    };
+    bool is_any_overwritable = false;
     size_t degraded_count = 0;
     size_t critical_count = 0;
     size_t unreadable_count = 0;
@@ -240,16 +247,20 @@ class Diagnosis {
       critical_count += down_count == 2;
       unreadable_count += down_count > 2;
       is_any_writable |= !group.is_closed && std::ranges::count_if(group.stores, is_unwritable) <= 1;
+      is_any_overwritable |= !group.is_closed && std::ranges::count_if(group.stores, refuses_all_writes) <= 1;
     }
     const size_t group_count = status_.placement_group_count;
     if (unreadable_count > 0) {
       AddProblem(kUnavailable, "the data of {} of {} placement groups cannot be read; start the stores that are down",
                  unreadable_count, group_count);
     }
-    if (!is_any_writable) {
-      AddProblem(
-          kUnavailable,
-          "all writes fail, because too many stores are down, full or stalled; repair the stores that are listed here");
+    if (!is_any_writable && is_any_overwritable) {
+      AddProblem(kUnavailable,
+                 "writes of new data fail, or soon will, because too many stores are full; delete data or add stores");
+    } else if (!is_any_writable) {
+      AddProblem(kUnavailable,
+                 "all writes fail, because too many stores are down, failing or stalled; repair the stores that are "
+                 "listed here");
     }
     if (critical_count > 0) {
       AddProblem(kDataAtRisk,
