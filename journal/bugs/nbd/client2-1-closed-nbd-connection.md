@@ -7,3 +7,5 @@
   A check of only its own socket would miss writes that have started and are stalled.
 - **Cost:** One `poll` per received batch while an export has several connections.
 - **Test:** `test_queued_write_of_a_closed_connection_does_not_follow_a_later_one`.
+
+**Since 0.5** the requests are not abandoned, because that dropped the writes before `NBD_CMD_DISC`. Later requests wait for the closed connection.
