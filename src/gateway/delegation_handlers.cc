@@ -1,6 +1,7 @@
 #include "gateway/delegation_handlers.h"
 
 #include "base/log.h"
+#include "cluster/mirrored_settings.h"
 #include "cluster/name_rules.h"
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
@@ -144,7 +145,14 @@ Task<Result<std::vector<std::string>>> HandleListRecoveryCommands(NodeContext co
   ROWAN_CO_ASSIGN_OR_RETURN(
       const auto channels,
       co_await context.cluster.GetGroupClient(kCatalogGroup).Call(ListChannelsRequest(), kForwardTimeout));
-  co_return ListRecoveryCommands(volume, context.cluster.topology().grants, channels);
+  co_return ConvertToRecoveryCommands(volume.name,
+                                      SelectMirroredSettings(volume, context.cluster.topology().grants, channels));
+}
+
+Task<Result<MirroredSettings>> ForwardMirrorRequest(NodeContext context, const PeerIdentity& peer,
+                                                    GetMirroredSettingsRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await ForwardMirrorRequest(context, peer, LookUpVolumeRequest{request.volume}));
+  co_return co_await context.cluster.GetGroupClient(kCatalogGroup).Call(request, kForwardTimeout);
 }
 
 template <typename... Requests>
@@ -181,8 +189,8 @@ void RegisterDelegationHandlers(NodeContext context) {
   RegisterHandler<GetPublishStatusRequest>(context);
   RegisterHandler<ListChannelsRequest>(context);
   RegisterMirrorHandlers<LookUpVolumeRequest, CreateVolumeRequest, GetBackupStatusRequest, ReadMirrorPageRequest,
-                         UpdateMirrorRequest, CreateSnapshotRequest, DeleteSnapshotRequest, ListUserQuotasRequest>(
-      context);
+                         UpdateMirrorRequest, CreateSnapshotRequest, DeleteSnapshotRequest, ListUserQuotasRequest,
+                         GetMirroredSettingsRequest>(context);
 }
 
 }  // namespace rowan

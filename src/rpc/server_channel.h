@@ -149,7 +149,6 @@ class ServerChannel final : public internal::ListHook, private Link::Owner {
   HostFlow& GetFlow(AdmissionKey key, uint32_t user_id);
   void StartRequest(const Request& request, Buffer body);
   Task<> RunHandler(Request request, Buffer body);
-  // Also sets PeerIdentity::max_request_age.
   void FinishRequest(const Request& request, const Result<BufferList>& result);
   FrameHeader MakeHeader(FrameType type) const;
   void SendResponse(const FrameHeader& request, const Result<BufferList>& result);

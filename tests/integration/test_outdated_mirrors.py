@@ -114,7 +114,6 @@ def test_snapshot_of_another_mirror_is_not_published_as_a_release(clusters):
     assert commands[0].startswith(f"# This cluster lacks assets@{name}")
 
 
-@pytest.mark.xfail(reason="mirror-1: a promoted mirror lists no copy of its last version", raises=AssertionError)
 def test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published(clusters):
     primary, standby = clusters
     name = occupy_name_of_release(primary, standby)

@@ -1,7 +1,5 @@
 """A file whose data the source had lost stays visible as lost after its mirror is promoted."""
 
-import pytest
-
 from harness import wait_until
 from mirror_support import import_file
 from transfer_support import damage_file
@@ -23,8 +21,6 @@ def test_fsck_names_the_file_until_it_is_replaced(create_cluster):
     standby.run("fsck")
 
 
-@pytest.mark.xfail(reason="lost-range-publish: the publish is accepted, and no site can stage it",
-                   raises=AssertionError)
 def test_publish_refuses_a_block_volume_with_a_lost_range(create_cluster):
     primary = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
     standby = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)

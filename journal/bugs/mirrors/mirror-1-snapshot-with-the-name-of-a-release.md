@@ -7,8 +7,8 @@
 - **Fix:** `promote` checks that the snapshot is the copy of that version, and otherwise prints the commands as comments. The
   source's snapshot is mirrored as `NAME-user-vVERSION`. Reserving the names was rejected, because `release-show-v2` is a natural one.
 - **Second fix:** the check passed a channel's other volume until that was promoted too. Every mirror now lists its copies.
-- **Open:** it passes a promoted mirror whose last update was interrupted at the release's version, because that lists the snapshot of the
-  promotion for this version. A resync depends on that entry, so a fix needs a new field. It has not been attempted.
+- **Third fix:** the check passed a promoted mirror whose last update was interrupted at the release's version, because that lists the
+  snapshot of the promotion for this version. A mirror now reports the source's version of each snapshot name.
 - **Test:** `test_recovery_commands_do_not_publish_a_snapshot_that_was_taken_of_the_mirror`,
-  `test_snapshot_with_the_name_of_a_release_is_mirrored_too`, `test_snapshot_of_another_mirror_is_not_published_as_a_release`.
-- **Expected failure:** `test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published`.
+  `test_snapshot_with_the_name_of_a_release_is_mirrored_too`, `test_snapshot_of_another_mirror_is_not_published_as_a_release`,
+  `test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published`.

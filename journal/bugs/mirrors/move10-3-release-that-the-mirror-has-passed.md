@@ -1,4 +1,4 @@
-# move10-3: a mirror lacks a current release whose version it has passed (partly open)
+# move10-3: a mirror lacks a current release whose version it has passed
 
 **Found by** an independent model-run test of moves and mirrors.
 
@@ -7,10 +7,7 @@ of a restored snapshot, or of one that the former source had dropped before a fa
 
 **Cause.** A mirror only goes forward, so it cannot create a snapshot of a version that it has passed.
 
-**Fix.** The last update of a planned switch, which is that of a demoted volume, now fails and names the release and the way out.
+**Fix.** A round [goes back](../../mirrored-settings.md#a-release-whose-version-the-mirror-has-passed) to copy the release, without
+showing its version. If the mirror still lacks it, the last update of a planned switch fails and names the release.
 
-**Open.** The release is still not copied, so an unplanned failover lacks it; `volume promote` prints its command as a comment.
-A copy needs a round that stages an older version without showing it. That has not been attempted.
-
-**Test.** `test_switch_stops_until_the_mirror_has_the_current_release`; `test_mirror_gets_a_release_whose_version_it_has_passed` is
-expected to fail.
+**Test.** `test_mirror_gets_a_release_whose_version_it_has_passed`, `test_interrupted_copy_of_a_passed_release_never_shows_its_version`.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "admin/mirror/round_copier.h"
+#include "cluster/mirrored_settings.h"
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
@@ -24,15 +25,23 @@ std::string GetMirroredName(const SnapshotInfo& snapshot) {
   return parts.size() == 1 ? snapshot.name : MakeMirroredReleaseName(parts[1], snapshot.version);
 }
 
-Task<Result<std::vector<std::string>>> ReadCatalog(ClusterAccess& cluster, VolumeInfo volume) {
+Task<Result<MirroredSettings>> ReadCatalog(ClusterAccess& cluster, VolumeInfo volume) {
+  const GetMirroredSettingsRequest request{volume.id};
   if (cluster.is_client) {
-    co_return co_await cluster.gateways.Call(ListRecoveryCommandsRequest{volume.id});
+    if (cluster.gateways.feature_version() >= kFeatureVersion5) {
+      co_return co_await cluster.gateways.Call(MirrorClientRequest<GetMirroredSettingsRequest>{request});
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto commands,
+                              co_await cluster.gateways.Call(ListRecoveryCommandsRequest{volume.id}));
+    co_return ParseRecoveryCommands(commands);
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await cluster.groups.RefreshTopology());
+  if (cluster.groups.topology().HasFeatureVersion(kFeatureVersion5)) {
+    co_return co_await cluster.groups.CallGroup(kCatalogGroup, request);
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const auto channels,
                             co_await cluster.groups.CallGroup(kCatalogGroup, ListChannelsRequest()));
-  const Topology& topology = cluster.groups.topology();
-  co_return ListRecoveryCommands(volume, topology.grants, channels);
+  co_return SelectMirroredSettings(volume, cluster.groups.topology().grants, channels);
 }
 
 class MirrorUpdate {
@@ -68,14 +77,21 @@ class MirrorUpdate {
   }
 
  private:
+  // The snapshots of the source's current releases that the last round could not create, by name.
+  std::map<std::string, Version> ListSkippedReleases() const {
+    std::map<std::string, Version> versions;
+    for (const MirroredRelease& release : ListEntries<MirroredRelease>(settings_)) {
+      const auto snapshot = release.snapshots.find(source_.name);
+      if (snapshot == release.snapshots.end()) continue;
+      std::string name = MakeMirroredReleaseName(release.channel, snapshot->second);
+      if (std::ranges::count(skipped_snapshots_, name) > 0) versions[std::move(name)] = snapshot->second;
+    }
+    return versions;
+  }
+
   Task<Result<std::vector<std::string>>> ListMissingReleases() {
-    std::vector<std::string> names = skipped_snapshots_;
-    std::erase_if(names, [&](const std::string& name) {
-      const std::string argument = fmt::format(" {}@{} ", source_.name, name);
-      return std::ranges::none_of(recovery_commands_, [&](const std::string& command) {
-        return (command + " ").find(argument) != std::string::npos;
-      });
-    });
+    std::vector<std::string> names;
+    for (const auto& [name, version] : ListSkippedReleases()) names.push_back(name);
     if (names.empty()) co_return names;
     ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
                               co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
@@ -86,16 +102,17 @@ class MirrorUpdate {
   // The channels are read before the last round's snapshot is taken, so that the mirror gets their releases.
   Task<Status> ReadSourceCatalog(VolumeId source_volume) {
     ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));
-    const CommandOrigin origin{link_.source_id, link_.runtime().GetWallTime()};
+    const WallTime read_time = link_.runtime().GetWallTime();
     const auto read_catalog = [volume = source_](ClusterAccess& cluster) { return ReadCatalog(cluster, volume); };
-    ROWAN_CO_ASSIGN_OR_RETURN(recovery_commands_, co_await link_.source.Call(link_.runtime(), read_catalog));
+    ROWAN_CO_ASSIGN_OR_RETURN(settings_, co_await link_.source.Call(link_.runtime(), read_catalog));
+    settings_.source_cluster = link_.source_id;
+    settings_.read_time = read_time;
     for (std::optional<uint32_t> user_id = 0; user_id;) {
       ROWAN_CO_ASSIGN_OR_RETURN(const UserQuotaPage page,
                                 co_await link_.CallSource(ListUserQuotasRequest{source_.group, source_.id, *user_id}));
-      AddUserQuotaCommands(source_, page, recovery_commands_);
+      AddUserQuotas(page, settings_);
       user_id = page.next_user_id;
     }
-    AddCommandOrigin(origin, recovery_commands_);
     co_return Status();
   }
 
@@ -135,6 +152,7 @@ class MirrorUpdate {
       co_return MakeError(ErrorCode::kConflict, "volume {:?} of the target cluster has been replaced", target_.name);
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await ListSourceVersions());
+    if (IsRoundBehind()) ROWAN_CO_RETURN_IF_ERROR(co_await ReturnFromPassedVersion(/*is_last=*/false));
     // The hidden snapshots of an interrupted update come first, so that repeated failures do not accumulate them.
     Version interrupted_version = status_.round_version;
     for (const auto& [version, snapshots] : versions_) {
@@ -147,7 +165,49 @@ class MirrorUpdate {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateMirrorSnapshot(link_, source_, Version()));
     ROWAN_CO_RETURN_IF_ERROR(co_await ListSourceVersions());
-    co_return co_await CopyVersionsUpTo(live.version, /*is_last=*/true);
+    ROWAN_CO_RETURN_IF_ERROR(co_await CopyVersionsUpTo(live.version, /*is_last=*/true));
+    co_return co_await CopyPassedReleases();
+  }
+
+  // A current release can have a version that the mirror has passed without a copy, as after a failback.
+  Task<Status> CopyPassedReleases() {
+    for (const auto& [name, version] : ListSkippedReleases()) {
+      // The target would not keep the copy: see KeepPassedVersion.
+      if (writer_->feature_version() < kFeatureVersion5 || !status_.lost_offsets.empty() ||
+          !status_.lost_ranges.empty())
+        break;
+      ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus target,
+                                co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id}));
+      if (version >= status_.source_version || target.snapshot_sources.contains(name) ||
+          target.copied_versions.contains(version))
+        continue;
+      // It is a new one, because a superseded process may yet delete those that it has listed.
+      const Result<SnapshotInfo> hidden = co_await CreateMirrorSnapshot(link_, source_, version);
+      if (hidden.code() == ErrorCode::kStale && co_await IsAbsentFromSource(version)) continue;
+      ROWAN_CO_RETURN_IF_ERROR(hidden);
+      versions_[version].hidden_names.push_back(hidden->name);
+      status_.round_version = version;
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReturnFromPassedVersion(/*is_last=*/true));
+    }
+    co_return Status();
+  }
+
+  bool IsRoundBehind() const { return status_.round_version && status_.round_version < status_.source_version; }
+
+  // Stages `round_version`, and then the version that the mirror shows. Requires IsRoundBehind().
+  Task<Status> ReturnFromPassedVersion(bool is_last) {
+    const Version passed_version = status_.round_version;
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunRound(passed_version, /*is_last=*/false));
+    // What the source has lost of that version must be copied again from this one.
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus target,
+                              co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id}));
+    const MirrorStatus staged = target.mirror.value_or(MirrorStatus());
+    status_.lost_offsets = staged.lost_offsets;
+    status_.lost_ranges = staged.lost_ranges;
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunRound(status_.source_version, is_last));
+    // After a loss the round goes on, and may still need it.
+    if (status_.round_version) co_return Status();
+    co_return co_await DeleteHiddenSnapshotsIfPassed(passed_version);
   }
 
   // Lets the unfinished round go on if only its data version lacks `lost`, because the live file has been restored or
@@ -251,16 +311,16 @@ class MirrorUpdate {
     }
     const Version base = status_.source_version;
     ROWAN_CO_RETURN_IF_ERROR(co_await BeginRound(version));
-    const RoundPlan plan{
-        {source_.group, source_.id, std::max(base, status_.round_staged_version), version, status_.round_cursor},
-        std::max(version, status_.round_min_finish_version),
-        status_.epoch,
-        status_.lost_offsets,
-        status_.lost_ranges};
+    const RoundPlan plan{{source_.group, source_.id, status_.round_staged_version ? status_.round_staged_version : base,
+                          version, status_.round_cursor},
+                         std::max(version, status_.round_min_finish_version),
+                         status_.epoch,
+                         status_.lost_offsets,
+                         status_.lost_ranges};
     const RoundOutcome outcome = co_await CopyRound(link_, plan, *writer_, progress_);
     unreadable_range_ = outcome.unreadable_range;
     ROWAN_CO_RETURN_IF_ERROR(outcome.status);
-    if (version < plan.data_version) {
+    if (version < std::max(plan.data_version, base)) {
       status_.round_staged_version = version;
       status_.round_cursor.clear();
       co_return Status();
@@ -286,24 +346,39 @@ class MirrorUpdate {
 
   Task<Status> BeginRound(Version version) {
     status_.round_version = version;
-    const BeginMirrorRound step{version, versions_[version].time, writer_->session(), status_.round_min_finish_version,
-                                status_.round_staged_version};
+    BeginMirrorRound step{version,
+                          versions_[version].time,
+                          writer_->session(),
+                          status_.round_min_finish_version,
+                          status_.round_staged_version,
+                          /*goes_back=*/IsRoundBehind()};
+    if (step.goes_back) {
+      ROWAN_CO_ASSIGN_OR_RETURN(step.unfinished_imports, co_await ListUnfinishedImports(version));
+    }
     co_return (co_await link_.CallTarget(UpdateMirrorRequest{target_.group, target_.id, ++status_.epoch, step}))
         .status();
   }
 
+  Task<Result<std::vector<UnfinishedFile>>> ListUnfinishedImports(Version version) {
+    ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage page,
+                              co_await link_.QuerySource({source_.id, version}, ListUnfinishedQuery()));
+    std::erase_if(page.files, [](const UnfinishedFile& file) { return static_cast<bool>(file.inode); });
+    co_return std::move(page.files);
+  }
+
   Task<Result<FinishMirrorRound>> MakeFinishStep(Version version, bool is_last) {
-    const View view{source_.id, version};
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await link_.QuerySource(view, GetUsageQuery()));
-    ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage unfinished, co_await link_.QuerySource(view, ListUnfinishedQuery()));
-    std::erase_if(unfinished.files, [](const UnfinishedFile& file) { return static_cast<bool>(file.inode); });
-    FinishMirrorRound step{usage.quota_bytes, std::move(unfinished.files), {}, is_last};
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage,
+                              co_await link_.QuerySource({source_.id, version}, GetUsageQuery()));
+    FinishMirrorRound step{.quota_bytes = usage.quota_bytes, .is_last_round = is_last};
+    ROWAN_CO_ASSIGN_OR_RETURN(step.unfinished_imports, co_await ListUnfinishedImports(version));
     for (auto entry = is_last ? versions_.begin() : versions_.find(version); entry != versions_.upper_bound(version);
          ++entry) {
       std::ranges::copy(entry->second.mirrored_snapshots, std::back_inserter(step.snapshots));
     }
-    if (is_last) {
-      step.recovery_commands = recovery_commands_;
+    if (is_last && writer_->feature_version() >= kFeatureVersion5) {
+      step.settings = settings_;
+    } else if (is_last) {
+      step.recovery_commands = ConvertToRecoveryCommands(source_.name, settings_);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
                               co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
@@ -311,7 +386,7 @@ class MirrorUpdate {
     co_return step;
   }
 
-  // The mirror never goes back, so not even a concurrent process can need a version that it has passed.
+  // Not even a concurrent process needs these, because a round that goes back creates another hidden snapshot.
   Task<Status> DeleteHiddenSnapshotsIfPassed(Version version) {
     const auto found = versions_.find(version);
     if (found == versions_.end() || version >= status_.source_version) {
@@ -334,7 +409,7 @@ class MirrorUpdate {
   VolumeInfo target_;
   MirrorStatus status_;
   std::map<Version, SourceVersion> versions_;
-  std::vector<std::string> recovery_commands_;
+  MirroredSettings settings_;
   std::vector<std::string> skipped_snapshots_;
   std::optional<FileRange> unreadable_range_;  // Of the round that has just failed.
   std::unique_ptr<VolumeClient> writer_;

@@ -9,6 +9,7 @@
 #include "catalog/status/cluster_status.h"
 #include "catalog/volumes/name_reuse.h"
 #include "cluster/clock_poll.h"
+#include "cluster/mirrored_settings.h"
 #include "cluster/topology_change.h"
 #include "rpc/schema/revision.h"
 #include "runtime/synchronization.h"
@@ -275,6 +276,14 @@ Result<std::vector<ChannelOverview>> AdminHandlers::AnswerQuery(const ListChanne
   return overviews;
 }
 
+Result<MirroredSettings> AdminHandlers::AnswerQuery(const GetMirroredSettingsRequest& request) const {
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, AnswerQuery(LookUpVolumeRequest{request.volume}));
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, AnswerQuery(ListChannelsRequest()));
+  MirroredSettings settings = SelectMirroredSettings(volume, replica_.state().topology.grants, channels);
+  settings.catalog_index = replica_.group().GetStatus().applied_index;
+  return settings;
+}
+
 Result<PublishStatus> AdminHandlers::GetPublishStatus(RequestId request_id) const {
   const CatalogState& state = replica_.state();
   for (const auto& [key, publish] : state.pending_publishes) {
@@ -331,8 +340,8 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_queries = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);
   };
-  register_queries.
-  operator()<GetTopologyRequest, LookUpVolumeRequest, LocateVolumeRequest, ListVolumesRequest, ListChannelsRequest>();
+  register_queries.operator()<GetTopologyRequest, LookUpVolumeRequest, LocateVolumeRequest, ListVolumesRequest,
+                              ListChannelsRequest, GetMirroredSettingsRequest>();
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };

@@ -8,6 +8,7 @@
 #include "catalog/releases/staging_controller.h"
 #include "catalog/topology/node_monitor.h"
 #include "rpc/schema/delegation.h"
+#include "rpc/schema/mirrored_settings.h"
 #include "rpc/schema/volume_name.h"
 
 namespace rowan {
@@ -62,6 +63,7 @@ class AdminHandlers {
   Result<std::optional<GroupId>> AnswerQuery(const LocateVolumeRequest& request) const;
   Result<std::vector<VolumeOverview>> AnswerQuery(const ListVolumesRequest& request) const;
   Result<std::vector<ChannelOverview>> AnswerQuery(const ListChannelsRequest& request) const;
+  Result<MirroredSettings> AnswerQuery(const GetMirroredSettingsRequest& request) const;
 
   Task<Result<PublishStatus>> HandleGetPublishStatus(const PeerIdentity& peer, GetPublishStatusRequest request);
   Result<PublishStatus> GetPublishStatus(RequestId request_id) const;

@@ -4,6 +4,7 @@
 
 #include "cluster/grant_rules.h"
 #include "cluster/grant_table.h"
+#include "cluster/mirrored_settings.h"
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
@@ -13,17 +14,9 @@
 namespace rowan {
 namespace {
 
-bool HasCommand(const std::vector<std::string>& commands, std::string_view prefix) {
-  return std::ranges::any_of(commands, [&](const std::string& command) { return command.starts_with(prefix); });
-}
-
-std::string FormatGrantTarget(const Grant& grant) {
-  return fmt::format("{} --{} '{}'", grant.client_name, GetScopeName(grant.scope), grant.target_name);
-}
-
 // Whether `replacement` would overwrite `grant` and lacks one of its rights.
 bool ReducesGrant(const Grant& replacement, const Grant& grant) {
-  return FormatGrantTarget(replacement) == FormatGrantTarget(grant) &&
+  return HaveSameTarget(replacement, grant) &&
          ((grant.is_writable && !replacement.is_writable) || (replacement.squashes_root && !grant.squashes_root) ||
           (grant.may_snapshot && !replacement.may_snapshot) || (grant.may_publish && !replacement.may_publish));
 }
@@ -48,9 +41,9 @@ Result<bool> CoversLocalTarget(AdminClient& admin, const Grant& grant, VolumeId 
   return false;
 }
 
-Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const std::vector<std::string>& recovery_commands,
+Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const MirroredSettings& settings,
                       const NewerMirrors& newer_mirrors, std::vector<std::string>& commands) {
-  const std::set<std::string> channels = ListRecoveredChannels(recovery_commands);
+  const std::set<std::string> channels = ListReleasedChannels(settings);
   std::vector<Grant> grants = admin.topology().grants;
   // The widest come first, because a grant cannot be revoked while a pattern covers its target.
   std::ranges::sort(grants, [](const Grant& left, const Grant& right) { return HasPrecedence(right, left); });
@@ -61,7 +54,7 @@ Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const std::v
         grant.scope == GrantScope::kVolume ? is_covered(volume.name) : std::ranges::any_of(channels, is_covered);
     // Each cluster has its own mirror grants.
     if (applies && !grant.may_mirror && !newer_mirrors.HasGrant(grant) &&
-        !HasCommand(recovery_commands, "rowan access grant " + FormatGrantTarget(grant))) {
+        FindGrantForTarget(settings, grant) == nullptr) {
       ROWAN_ASSIGN_OR_RETURN(const bool is_shared, CoversLocalTarget(admin, grant, volume.id, channels, newer_mirrors));
       const bool is_overriding = std::ranges::any_of(kept_grants, [&](const Grant& other) {
         return other.client_name == grant.client_name && other.scope == grant.scope &&
@@ -74,7 +67,7 @@ Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const std::v
       }
       // Its revocation would be refused, so it gets the rights that the source's pattern gives.
       std::optional<Grant> replacement =
-          FindGrant(ListRecoveredGrants(recovery_commands), grant.client_name, grant.scope, grant.target_name);
+          FindGrant(ListEntries<Grant>(settings), grant.client_name, grant.scope, grant.target_name);
       if (!is_shared && replacement) {
         replacement->target_name = grant.target_name;
         if (DescribeRights(*replacement) != DescribeRights(grant)) commands.push_back(MakeGrantCommand(*replacement));
@@ -89,19 +82,21 @@ Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const std::v
   return {};
 }
 
-Status AddQuotaRemovals(AdminClient& admin, const VolumeInfo& volume, const std::vector<std::string>& recovery_commands,
+Status AddQuotaRemovals(AdminClient& admin, const VolumeInfo& volume, const MirroredSettings& settings,
                         std::vector<std::string>& commands) {
-  const auto add_removal = [&](std::string_view option) {
-    const std::string prefix = fmt::format("rowan volume quota {} {} ", volume.name, option);
-    if (!HasCommand(recovery_commands, prefix)) commands.push_back(prefix + "--remove");
+  std::set<std::optional<uint32_t>> recovered_users;
+  for (const MirroredQuota& quota : ListEntries<MirroredQuota>(settings)) recovered_users.insert(quota.user_id);
+  const auto add_removal = [&](std::optional<uint32_t> user_id) {
+    if (!recovered_users.contains(user_id))
+      commands.push_back(MakeQuotaCommandPrefix(volume.name, user_id) + " --remove");
   };
   for (std::optional<uint32_t> first_user_id = 0; first_user_id;) {
     ROWAN_ASSIGN_OR_RETURN(const UserQuotaPage page,
                            admin.CallVolume(ListUserQuotasRequest{volume.group, volume.id, *first_user_id}));
     // The default goes first, so that it never applies to a user whose setting has just been removed.
-    if (*first_user_id == 0 && page.default_quota_bytes > 0) add_removal("--default-user");
+    if (*first_user_id == 0 && page.default_quota_bytes > 0) add_removal(std::nullopt);
     for (const auto& [user_id, quota] : page.users) {
-      if (!quota.is_default) add_removal(fmt::format("--user {}", user_id));
+      if (!quota.is_default) add_removal(user_id);
     }
     first_user_id = page.next_user_id;
   }
@@ -116,9 +111,9 @@ std::set<std::string> ListChannelVolumes(const ChannelOverview& channel) {
 }
 
 // Only comments, because this cluster may have published the mirror in a channel of its own.
-Status AddChannelRemovals(AdminClient& admin, const VolumeInfo& volume,
-                          const std::vector<std::string>& recovery_commands, std::vector<std::string>& commands) {
-  const std::set<std::string> recovered_channels = ListRecoveredChannels(recovery_commands);
+Status AddChannelRemovals(AdminClient& admin, const VolumeInfo& volume, const MirroredSettings& settings,
+                          std::vector<std::string>& commands) {
+  const std::set<std::string> recovered_channels = ListReleasedChannels(settings);
   ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
   for (const ChannelOverview& channel : channels) {
     const std::set<std::string> names = ListChannelVolumes(channel);
@@ -132,43 +127,31 @@ Status AddChannelRemovals(AdminClient& admin, const VolumeInfo& volume,
 
 }  // namespace
 
-Status AddObjectionsToReducedGrants(AdminClient& admin, const VolumeInfo& volume,
-                                    const std::vector<std::string>& recovery_commands,
-                                    const NewerMirrors& newer_mirrors, std::vector<std::string>& objections) {
-  const std::set<std::string> channels = ListRecoveredChannels(recovery_commands);
-  const std::vector<Grant> grants = admin.topology().grants;
-  for (size_t index = 0; index < recovery_commands.size(); ++index) {
-    const std::optional<Grant> replacement = ParseGrantCommand(recovery_commands[index]);
-    if (!replacement || !objections[index].empty()) continue;
-    if (std::ranges::none_of(grants, [&](const Grant& grant) { return ReducesGrant(*replacement, grant); })) continue;
-    ROWAN_ASSIGN_OR_RETURN(const bool is_shared,
-                           CoversLocalTarget(admin, *replacement, volume.id, channels, newer_mirrors));
-    if (is_shared) objections[index] = "This would reduce a grant which also applies to others in this cluster";
-  }
-  return {};
+Result<bool> ReducesSharedGrant(AdminClient& admin, const VolumeInfo& volume, const MirroredSettings& settings,
+                                const NewerMirrors& newer_mirrors, const Grant& replacement) {
+  const auto is_reduced = [&](const Grant& grant) { return ReducesGrant(replacement, grant); };
+  if (std::ranges::none_of(admin.topology().grants, is_reduced)) return false;
+  return CoversLocalTarget(admin, replacement, volume.id, ListReleasedChannels(settings), newer_mirrors);
 }
 
-Result<std::string> FormatDropOptions(AdminClient& admin, const std::string& channel_name,
-                                      const std::vector<std::string>& sources) {
-  ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
-  const auto channel = std::ranges::find(channels, channel_name, &ChannelOverview::name);
+std::string FormatDropOptions(const std::vector<ChannelOverview>& channels, const MirroredRelease& release) {
+  const auto channel = std::ranges::find(channels, release.channel, &ChannelOverview::name);
   std::string options;
   if (channel == channels.end()) return options;
   for (const std::string& name : ListChannelVolumes(*channel)) {
-    const auto is_source = [&](const std::string& source) { return source.starts_with(name + "@"); };
-    if (std::ranges::none_of(sources, is_source)) options += " --drop " + name;
+    if (!release.snapshots.contains(name)) options += " --drop " + name;
   }
   return options;
 }
 
 Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const VolumeInfo& volume,
-                                                     const std::vector<std::string>& recovery_commands,
+                                                     const MirroredSettings& settings,
                                                      const NewerMirrors& newer_mirrors) {
   std::vector<std::string> commands;
-  ROWAN_RETURN_IF_ERROR(AddRevocations(admin, volume, recovery_commands, newer_mirrors, commands));
-  ROWAN_RETURN_IF_ERROR(AddChannelRemovals(admin, volume, recovery_commands, commands));
+  ROWAN_RETURN_IF_ERROR(AddRevocations(admin, volume, settings, newer_mirrors, commands));
+  ROWAN_RETURN_IF_ERROR(AddChannelRemovals(admin, volume, settings, commands));
   if (!volume.is_block) {
-    ROWAN_RETURN_IF_ERROR(AddQuotaRemovals(admin, volume, recovery_commands, commands));
+    ROWAN_RETURN_IF_ERROR(AddQuotaRemovals(admin, volume, settings, commands));
   }
   return commands;
 }

@@ -7,23 +7,22 @@
 
 #include "admin/admin_client.h"
 #include "cli/backup/newer_mirrors.h"
+#include "rpc/schema/release_admin.h"
 
 namespace rowan {
 
-// `recovery_commands` are the source's, and follow the result. A revocation that cannot run, or that would also affect
-// other volumes or channels of this cluster, is a shell comment.
+// `settings` are the source's, and their commands follow the result. A revocation that cannot run, or that would also
+// affect other volumes or channels of this cluster, is a shell comment.
 Result<std::vector<std::string>> ListRemovalCommands(AdminClient& admin, const VolumeInfo& volume,
-                                                     const std::vector<std::string>& recovery_commands,
+                                                     const MirroredSettings& settings,
                                                      const NewerMirrors& newer_mirrors);
 
-// Sets the empty element of `objections` for each of `recovery_commands` that would take rights from a grant which also
-// applies to other volumes or channels of this cluster.
-Status AddObjectionsToReducedGrants(AdminClient& admin, const VolumeInfo& volume,
-                                    const std::vector<std::string>& recovery_commands,
-                                    const NewerMirrors& newer_mirrors, std::vector<std::string>& objections);
+// Whether `replacement`, one of `settings`, would take rights from a grant which also applies to other volumes or
+// channels of this cluster.
+Result<bool> ReducesSharedGrant(AdminClient& admin, const VolumeInfo& volume, const MirroredSettings& settings,
+                                const NewerMirrors& newer_mirrors, const Grant& replacement);
 
-// The `--drop` options that `rowan release publish` needs here to publish only `sources`, which are VOLUME@SNAPSHOT.
-Result<std::string> FormatDropOptions(AdminClient& admin, const std::string& channel_name,
-                                      const std::vector<std::string>& sources);
+// The `--drop` options that `rowan release publish` needs among `channels` to publish only the volumes of `release`.
+std::string FormatDropOptions(const std::vector<ChannelOverview>& channels, const MirroredRelease& release);
 
 }  // namespace rowan

@@ -49,15 +49,18 @@ struct BackupStatus {
   uint32_t snapshot_keep_count = 0;
   bool is_reverting = false;
   std::optional<MirrorStatus> mirror;
-  // Of a mirror: the command lines that recreate the grants and channels which its source had.
+  // Of a mirror whose settings were saved at feature version 4: see cluster/recovery_commands.h.
   std::vector<std::string> recovery_commands;
 
   static constexpr size_t kBaseFieldCount = 6;
   bool is_demoted = false;
   InodeId last_inode;
-  // Of a mirror: its own snapshot for each version of its source that it still has. In 0.3, only after a promotion.
+  // Of a mirror: its own snapshot for each version of its source that it still has.
   std::map<Version, Version> copied_versions;
-  bool has_recovery_commands = false;  // Tells an empty list from none.
+  bool has_recovery_commands = false;        // Tells an empty list from none.
+  std::optional<MirroredSettings> settings;  // In place of `recovery_commands`.
+  // Of a mirror: for each snapshot name, the source's version that it is a copy of, or Version() for its own.
+  std::map<std::string, Version> snapshot_sources;
 };
 
 // A fresh read.

@@ -3,6 +3,9 @@
 //
 // A round turns the mirror from one snapshot of the source into a later one. Its changes stay invisible until it
 // finishes, and may arrive in any order and more than once, so a round resumes from any cursor that it has saved.
+//
+// A round can also go back, to copy a snapshot whose version the mirror has passed. It keeps that version's content as
+// a snapshot, and must go forward again before it finishes, so the mirror never shows an older version.
 #pragma once
 
 #include <map>
@@ -13,6 +16,7 @@
 
 #include "rpc/method.h"
 #include "rpc/schema/file_types.h"
+#include "rpc/schema/mirrored_settings.h"
 #include "rpc/schema/request_id.h"
 #include "rpc/schema/unfinished.h"
 
@@ -87,6 +91,10 @@ struct BeginMirrorRound {
   Version min_finish_version;
   // All pages up to this version have applied, and the round goes on from it to `source_version` without showing it.
   Version staged_version;
+
+  // Permits a `source_version` that the mirror has passed. Feature version 5.
+  bool goes_back = false;
+  std::vector<UnfinishedFile> unfinished_imports;  // Of that version.
 };
 
 struct ApplyMirrorChanges {
@@ -117,7 +125,7 @@ struct FinishMirrorRound {
   // those of the round's version.
   std::vector<MirroredSnapshot> snapshots;
   bool is_last_round = false;
-  std::vector<std::string> recovery_commands;  // Used if `is_last_round`.
+  std::vector<std::string> recovery_commands;  // Used if `is_last_round`, unless `settings` is set.
 
   static constexpr size_t kBaseFieldCount = 5;
   // The source's, beyond which a promotion must continue, even if those files are gone. Feature version 4.
@@ -125,7 +133,8 @@ struct FinishMirrorRound {
   // Those of MirrorStatus::lost_offsets that the round has copied in full, or that its version lacks. Feature
   // version 4.
   std::vector<InodeId> recovered_files;
-  std::vector<FileRange> recovered_ranges;  // Likewise, of MirrorStatus::lost_ranges. Feature version 4.
+  std::vector<FileRange> recovered_ranges;   // Likewise, of MirrorStatus::lost_ranges. Feature version 4.
+  std::optional<MirroredSettings> settings;  // Used if `is_last_round`. Feature version 5.
 };
 
 // Records that the source has lost data of a file, which then need not arrive. Each round that finishes leaves that

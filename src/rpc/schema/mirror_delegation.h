@@ -20,7 +20,7 @@ struct MirrorClientRequest {
   Request request;
 };
 
-// The result of ListRecoveryCommands, for a client, which may read neither the grants nor the channels.
+// As GetMirroredSettingsRequest, in the form of feature version 4 (cluster/recovery_commands.h).
 struct ListRecoveryCommandsRequest {
   static constexpr Method kMethod{3000, "ListRecoveryCommands", Role::kClient};
   using Response = std::vector<std::string>;

@@ -33,9 +33,12 @@ struct MirrorRound {
   Version min_finish_version;
   Version staged_version;
   bool has_lost_range = false;  // Whether a MarkLostRange has applied in this round.
+  // Of a round that has gone back: the source's version there, and the round's reference to a snapshot of that content.
+  Version passed_source_version;
+  Version passed_snapshot;
 };
 
-// The fields are those of MirrorStatus.
+// The fields without a comment are those of MirrorStatus.
 struct Mirror {
   using Format = StoredRecordFormat;
   VolumeId source_volume;
@@ -49,6 +52,8 @@ struct Mirror {
   InodeId first_own_inode;
   std::map<InodeId, uint64_t> lost_offsets;
   std::vector<FileRange> lost_ranges;
+  // The latest that have left `lost_ranges`, which older snapshots still lack. Feature version 5.
+  std::vector<FileRange> recovered_ranges;
 };
 
 // It holds a reference to each of its two snapshots.

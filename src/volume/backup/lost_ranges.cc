@@ -21,6 +21,27 @@ std::set<std::pair<InodeId, uint64_t>> ListLostChunks(const Mirror& mirror) {
 
 }  // namespace
 
+Status CheckHasNoLostRange(LiveVolume& volume, Version snapshot) {
+  const std::optional<Mirror>& mirror = volume.header.backup.mirror;
+  if (!mirror) return {};
+  const Version view = snapshot ? snapshot : volume.header.backup.visible_snapshot;
+  MapReader reader(volume.map, view, view ? view : volume.header.version);
+  for (const std::vector<FileRange>* ranges : {&mirror->lost_ranges, &mirror->recovered_ranges}) {
+    for (const auto& [inode, range] : *ranges) {
+      const Inode* const file = volume.map.Find<Inode>(view, inode);
+      if (!IsLinked(file)) continue;
+      for (const Extent& extent : reader.ListExtents(*file, range)) {
+        if (extent.source.object.generation != kLostObjectGeneration) continue;
+        return MakeError(ErrorCode::kNotPermitted,
+                         "inode {} lacks its data at offset {}, which the source of the mirror had lost; overwrite the "
+                         "ranges that `rowan fsck` lists, and publish the live volume",
+                         inode, extent.file_offset);
+      }
+    }
+  }
+  return {};
+}
+
 std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume) {
   const std::optional<Mirror>& mirror = volume.header.backup.mirror;
   if (!mirror || !mirror->is_promoted) return {};

@@ -73,6 +73,14 @@ std::map<Version, Version> LoadLocalVersions(LiveVolume& volume) {
   return versions;
 }
 
+std::map<std::string, Version> LoadSnapshotSources(LiveVolume& volume) {
+  std::map<std::string, Version> sources;
+  for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, /*lists_deleted=*/false)) {
+    sources[snapshot.name] = snapshot.source_version;
+  }
+  return sources;
+}
+
 void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions) {
   for (const bool is_deleted : {true, false}) {
     for (NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted)) {
@@ -83,13 +91,14 @@ void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>
   }
 }
 
-std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
+std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, const MirrorRound& round,
                                                  const FinishMirrorRound& step) {
   std::map<Version, Version> local_versions;
   if (step.is_last_round) {
     local_versions = LoadLocalVersions(context.volume);
   }
-  local_versions[source_version] = Version();
+  if (round.passed_snapshot) local_versions[round.passed_source_version] = round.passed_snapshot;
+  local_versions[round.source_version] = Version();
   std::vector<std::string> skipped_names;
   for (const MirroredSnapshot& snapshot : step.snapshots) {
     if (!CreateCopy(context, snapshot, local_versions)) {

@@ -7,9 +7,9 @@
 
 namespace rowan::volume {
 
-// Creates and deletes copies as `step` says. The live volume has the content of the source's `source_version`. Returns
-// the names that could not be created.
-std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
+// Creates and deletes copies as `step` says. The live volume has the content of the version of the finished `round`.
+// Returns the names that could not be created.
+std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, const MirrorRound& round,
                                                  const FinishMirrorRound& step);
 
 // Call it after the snapshot `name` has been restored. If that is a copy, no update deletes it for being absent from
@@ -18,6 +18,9 @@ void KeepRestoredCopy(LiveVolume& volume, const std::string& name);
 
 // Maps the source's versions to the mirror's snapshots of them, including the deleted ones.
 std::map<Version, Version> LoadLocalVersions(LiveVolume& volume);
+
+// As BackupStatus::snapshot_sources.
+std::map<std::string, Version> LoadSnapshotSources(LiveVolume& volume);
 
 // Makes the live snapshots in `source_versions` copies of those versions of a new source, and all others the volume's
 // own.

@@ -209,7 +209,12 @@ void UpdateLostRanges(const OperationContext& context, Mirror& mirror, const std
   LiveVolume& volume = context.volume;
   std::map<InodeId, bool> has_lost_range_by_inode;
   for (const FileRange& recovered : recovered_ranges) {
-    if (std::erase(mirror.lost_ranges, recovered) > 0) has_lost_range_by_inode[recovered.inode] = false;
+    if (std::erase(mirror.lost_ranges, recovered) == 0) continue;
+    has_lost_range_by_inode[recovered.inode] = false;
+    if (context.feature_version >= kFeatureVersion5) mirror.recovered_ranges.push_back(recovered);
+  }
+  if (std::vector<FileRange>& ranges = mirror.recovered_ranges; ranges.size() > kMaxLostRanges) {
+    ranges.erase(ranges.begin(), ranges.end() - kMaxLostRanges);
   }
   if (volume.header.is_block) return;  // It has no marks.
   for (const FileRange& lost : mirror.lost_ranges) has_lost_range_by_inode[lost.inode] = true;
@@ -228,6 +233,20 @@ Status MakeSupersededError(const Mirror& mirror, uint64_t epoch) {
                    epoch);
 }
 
+// Keeps the staged content of a round that has gone back, unless a loss may have left it different from the source's.
+void KeepPassedVersion(const OperationContext& context, const Mirror& mirror, MirrorRound& round) {
+  if (round.source_version >= mirror.source_version || round.passed_snapshot || round.min_finish_version ||
+      !mirror.lost_offsets.empty() || !mirror.lost_ranges.empty()) {
+    return;
+  }
+  round.passed_source_version = round.source_version;
+  round.passed_snapshot = SnapshotLiveRecords(context);
+}
+
+void ReleasePassedVersion(LiveVolume& volume, const MirrorRound& round) {
+  if (round.passed_snapshot) volume.map.history().RemoveSnapshotReference(round.passed_snapshot);
+}
+
 Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoch, const BeginMirrorRound& step) {
   std::optional<MirrorRound>& round = mirror.round;
   if (epoch != mirror.epoch + 1) {
@@ -235,17 +254,20 @@ Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoc
     return is_retry ? Status() : MakeSupersededError(mirror, epoch);
   }
   if (round && step.staged_version == round->source_version && step.source_version > step.staged_version) {
+    KeepPassedVersion(context, mirror, *round);
     round->staged_version = std::exchange(round->source_version, step.source_version);
     round->source_time = step.source_time;
     round->cursor.clear();
   }
-  if (round ? step.source_version != round->source_version : step.source_version < mirror.source_version) {
+  if (round ? step.source_version != round->source_version
+            : step.source_version < mirror.source_version && !step.goes_back) {
     return MakeError(ErrorCode::kConflict, "the mirror has version {} of its source, and cannot go on with version {}",
                      round ? round->source_version : mirror.source_version, step.source_version);
   }
   if (!round) {
     BeginStaging(context);
     round = {step.source_version, step.source_time};
+    if (step.goes_back) ReplaceImportMarks(context.volume, step.unfinished_imports);
   }
   round->min_finish_version = std::max(round->min_finish_version, step.min_finish_version);
   round->session = step.session;
@@ -254,7 +276,18 @@ Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoc
   return {};
 }
 
-Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mirror& mirror, const MirrorRound& round,
+Key MakeSettingsKey(const LiveVolume& volume) { return volume.MakeKey(VolumeTable::kRecoveryCommands, uint64_t{1}); }
+
+void SaveMirroredSettings(LiveVolume& volume, const FinishMirrorRound& step) {
+  DeleteMirroredSettings(volume);
+  if (step.settings) {
+    volume.store().Put(MakeSettingsKey(volume), EncodeToString(*step.settings));
+  } else {
+    volume.store().Put(volume.MakeKey(VolumeTable::kRecoveryCommands), EncodeToString(step.recovery_commands));
+  }
+}
+
+Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mirror& mirror, MirrorRound round,
                                              const FinishMirrorRound& step) {
   LiveVolume& volume = context.volume;
   if (volume.header.hold) {
@@ -263,6 +296,10 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   if (round.source_version < round.min_finish_version) {
     return MakeError(ErrorCode::kConflict, "the round has data of version {}, so it cannot finish with version {}",
                      round.min_finish_version, round.source_version);
+  }
+  if (round.source_version < mirror.source_version) {
+    return MakeError(ErrorCode::kConflict, "the mirror shows version {}, so a round cannot finish with version {}",
+                     mirror.source_version, round.source_version);
   }
   const std::set<InodeId> recovered_files(step.recovered_files.begin(), step.recovered_files.end());
   ROWAN_RETURN_IF_ERROR(KeepVersionBeforeLoss(context, mirror, round, recovered_files));
@@ -277,10 +314,10 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   volume.header.last_inode = std::max(volume.header.last_inode, step.last_inode);
   ReplaceImportMarks(volume, step.unfinished_imports);
   PublishStagedChanges(volume);
-  if (step.is_last_round) {
-    volume.store().Put(volume.MakeKey(VolumeTable::kRecoveryCommands), EncodeToString(step.recovery_commands));
-  }
-  return UpdateMirroredSnapshots(context, mirror.source_version, step);
+  if (step.is_last_round) SaveMirroredSettings(volume, step);
+  std::vector<std::string> skipped_names = UpdateMirroredSnapshots(context, round, step);
+  ReleasePassedVersion(volume, round);
+  return skipped_names;
 }
 
 }  // namespace
@@ -353,7 +390,8 @@ Status PromoteMirror(const OperationContext& context) {
     mirror->first_own_inode = volume.header.last_inode + 1;
   }
   mirror->is_promoted = true;
-  if (std::exchange(mirror->round, std::nullopt)) {
+  if (const std::optional<MirrorRound> round = std::exchange(mirror->round, std::nullopt)) {
+    ReleasePassedVersion(volume, *round);
     BeginDiscardingStagedChanges(context);
   }
   return {};
@@ -381,8 +419,16 @@ void RestoreLostRanges(const OperationContext& context, const RecordKey& key, co
   }
 }
 
-std::optional<std::vector<std::string>> LoadRecoveryCommands(LiveVolume& volume) {
-  return LoadStored<std::vector<std::string>>(volume.store(), volume.MakeKey(VolumeTable::kRecoveryCommands));
+void LoadMirroredSettings(LiveVolume& volume, BackupStatus& status) {
+  status.settings = LoadStored<MirroredSettings>(volume.store(), MakeSettingsKey(volume));
+  auto commands = LoadStored<std::vector<std::string>>(volume.store(), volume.MakeKey(VolumeTable::kRecoveryCommands));
+  status.has_recovery_commands = commands.has_value();
+  if (commands) status.recovery_commands = *std::move(commands);
+}
+
+void DeleteMirroredSettings(LiveVolume& volume) {
+  volume.store().Delete(volume.MakeKey(VolumeTable::kRecoveryCommands));
+  volume.store().Delete(MakeSettingsKey(volume));
 }
 
 }  // namespace rowan::volume

@@ -1,4 +1,4 @@
-// The state machine of a volume that mirrors one of another cluster (rpc/schema/mirror.h). A round stages its changes
+// The state machine of a volume that mirrors one of another cluster (rpc/schema/backup.h). A round stages its changes
 // (staged_changes.h), and only the session and the epoch of its latest BeginMirrorRound can add to them.
 #pragma once
 
@@ -19,6 +19,8 @@ Status PromoteMirror(const OperationContext& context);
 void RestoreLostRanges(const OperationContext& context, const RecordKey& key, const Chunk& chunk);
 
 // Absent until an update has ended, and after a demotion.
-std::optional<std::vector<std::string>> LoadRecoveryCommands(LiveVolume& volume);
+// Sets the fields of `status` for whichever form the last update has saved.
+void LoadMirroredSettings(LiveVolume& volume, BackupStatus& status);
+void DeleteMirroredSettings(LiveVolume& volume);
 
 }  // namespace rowan::volume

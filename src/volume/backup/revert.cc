@@ -157,6 +157,7 @@ void ReplaceMirror(LiveVolume& volume, Mirror mirror) {
   if (current) {
     mirror.lost_offsets = current->lost_offsets;
     mirror.lost_ranges = current->lost_ranges;
+    mirror.recovered_ranges = current->recovered_ranges;
   }
   std::erase_if(mirror.lost_offsets, [&](const auto& lost) {
     const Inode& file = volume.map.Load<Inode>(lost.first).value;
@@ -173,9 +174,9 @@ Status FinishRevert(const OperationContext& context, const Revert& revert) {
   const bool has_feature_version_4 = context.feature_version >= kFeatureVersion4;
   // A mirror must equal its source.
   if (!revert.next_mirror || !has_feature_version_4) KeepBlockVolumeSize(volume);
-  // The commands describe a former source. The volume has had grants and releases of its own since.
+  // The settings describe a former source. The volume has had grants and releases of its own since.
   if (revert.is_demotion && has_feature_version_4) {
-    volume.store().Delete(volume.MakeKey(VolumeTable::kRecoveryCommands));
+    DeleteMirroredSettings(volume);
   }
   const UnfinishedList* unfinished = volume.map.Find<UnfinishedList>(revert.target, InodeId());
   ReplaceImportMarks(volume, unfinished != nullptr ? unfinished->files : std::vector<UnfinishedFile>());

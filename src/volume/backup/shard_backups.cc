@@ -71,10 +71,8 @@ Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& r
   BackupStatus status{volume->GetVisibleVersion(), schedule.interval, schedule.keep_count, state.revert.has_value()};
   if (state.mirror) {
     status.mirror = MakeMirrorStatus(*state.mirror);
-    if (std::optional<std::vector<std::string>> commands = LoadRecoveryCommands(*volume)) {
-      status.recovery_commands = *std::move(commands);
-      status.has_recovery_commands = true;
-    }
+    LoadMirroredSettings(*volume, status);
+    status.snapshot_sources = LoadSnapshotSources(*volume);
     status.copied_versions = LoadLocalVersions(*volume);
   }
   status.is_demoted = state.is_demoted;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "volume/backup/lost_ranges.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/unfinished_files.h"
 
@@ -139,6 +140,9 @@ Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const 
   ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(volume));
   const Version source = command.source_snapshot;
   if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({command.volume, source});
+  if (command.attempt && context.feature_version >= kFeatureVersion5) {
+    ROWAN_RETURN_IF_ERROR(CheckHasNoLostRange(volume, source));
+  }
 
   const NamedSnapshot snapshot{
       .name = command.name, .version = source, .creation_time = context.time, .client_name = command.client_name};
