@@ -67,8 +67,7 @@ def test_running_mount_adopts_a_new_root_squash(shots_cluster, admin_root):
     assert get_errno((client.path / "private").read_text) == errno.EACCES
 
 
-@pytest.mark.parametrize("name", ["private", pytest.param("directory/public", marks=pytest.mark.xfail(
-    reason="gate10-3: the kernel passes a directory whose names it has cached", raises=AssertionError, strict=False))])
+@pytest.mark.parametrize("name", ["private", "directory/public"])
 def test_new_root_squash_applies_below_an_open_snapshot_list(shots_cluster, admin_root, name):
     (admin_root / "directory").mkdir(0o700)
     (admin_root / "directory/public").touch(0o644)
@@ -87,7 +86,6 @@ def test_new_root_squash_applies_below_an_open_snapshot_list(shots_cluster, admi
         os.close(descriptor)
 
 
-@pytest.mark.xfail(reason="late11-2: a detached volume counts as not squashed", raises=AssertionError, strict=False)
 def test_new_root_squash_applies_to_a_snapshot_of_an_idle_volume(shots_cluster, admin_root):
     shots_cluster.run("snapshot", "create", "shots", "daily")
     root = shots_cluster.mount("--all", "--idle-timeout", "2s", config=issue_grant(shots_cluster)).path

@@ -190,7 +190,7 @@ fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey
   node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
   node.readers.push_back(tree);
   RetainNode(id, node);
-  fuse_entry_param entry = MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
+  fuse_entry_param entry = MakeEntry(node.attributes, id, GetAttributeTimeout(node.attributes));
   entry.entry_timeout = GetEntryTimeout(key);
   return entry;
 }
@@ -251,7 +251,7 @@ Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t director
 Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info) {
   const Node* node = FindNode(id);
   if (node == nullptr) co_return MakeError(ErrorCode::kStale);
-  co_return ReplyAttributes(request, node->attributes, id, kUnlimitedCacheTimeout);
+  co_return ReplyAttributes(request, node->attributes, id, GetAttributeTimeout(node->attributes));
 }
 
 Task<Status> ImmutableFileSystem::ReadDirectory(fuse_ino_t id, DirectoryReply reply) {

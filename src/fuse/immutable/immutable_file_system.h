@@ -76,6 +76,7 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
 
   // Of the name that leads to the node `key`, in seconds.
   virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }
+  virtual double GetAttributeTimeout(const Attributes& /*attributes*/) const { return kUnlimitedCacheTimeout; }
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);

@@ -41,6 +41,11 @@ Task<Result<Attributes>> FetchDirectory(ServerPool& pool, Key list_key, Version 
   co_return attributes;
 }
 
+bool MayDenySearch(const Attributes& attributes) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  return S_ISDIR(attributes.mode) && ((attributes.mode & kSearchBits) != kSearchBits || attributes.has_xattrs);
+}
+
 Status ReplyWithUncachedName(fuse_req_t request, fuse_entry_param entry) {
   entry.entry_timeout = 0;
   return ReplyEntry(request, entry);
@@ -71,14 +76,24 @@ auto SnapshotFileSystem::FindListKey(fuse_ino_t id) const -> std::optional<NodeK
 
 Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, uint32_t bits) {
   const Node* node = FindNode(id);
-  if (node == nullptr || FindListKey(id)) co_return Status{};
-  const Result<InodeLocation> location = LocateInode(id);
-  const bool is_root_squashed = (node->key[0] & kSquashFlag) != 0 ||
-                                (location.ok() && squash_check_ && squash_check_(location->reader->view().volume));
+  if (node == nullptr || FindListKey(id) || fuse_req_ctx(request)->uid != 0) co_return Status{};
+  const Attributes attributes = node->attributes;
+  bool is_root_squashed = (node->key[0] & kSquashFlag) != 0;
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(id));
+  // The key has only the state at the node's lookup.
+  if (!is_root_squashed) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeClient* client, co_await pins_.FindClient(location.reader->view().volume));
+    is_root_squashed = client->volume().is_root_squashed;
+  }
   Caller caller(*fuse_req_ctx(request), inspector(), is_root_squashed);
   if (!caller.is_squashed()) co_return Status{};
-  ROWAN_CO_RETURN_IF_ERROR(location);
-  co_return co_await CheckPermissionBits(*location->reader, caller, node->attributes, bits);
+  co_return co_await CheckPermissionBits(*location.reader, caller, attributes, bits);
+}
+
+// Root may be squashed after the kernel has cached a directory's names. So each walk through a directory that `nobody`
+// may be unable to search sends a GETATTR.
+double SnapshotFileSystem::GetAttributeTimeout(const Attributes& attributes) const {
+  return MayDenySearch(attributes) ? 0 : kUnlimitedCacheTimeout;
 }
 
 // With a cached name, a squashed root would pass its directory unchecked.
@@ -117,6 +132,13 @@ Task<Status> SnapshotFileSystem::LookUpSnapshot(fuse_req_t request, fuse_ino_t l
 Task<Status> SnapshotFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info file) {
   const std::optional<NodeKey> list_key = FindListKey(id);
   if (!list_key) {
+    // The names below a node with kSquashFlag have no timeout, so its LOOKUP makes the check.
+    if (const Node* node = FindNode(id); node && (node->key[0] & kSquashFlag) == 0 && MayDenySearch(node->attributes)) {
+      if (const Status access = co_await CheckAccess(request, id, S_IXOTH); !access.ok()) {
+        const RequestOrigin origin = co_await inspector().FindRequestOrigin(fuse_req_ctx(request)->pid);
+        if (origin.is_permission_check || !origin.is_known) co_return access;
+      }
+    }
     co_return co_await ImmutableFileSystem::GetAttributes(request, id, file);
   }
   // A path walk needs no times, which saves it the list of all snapshots.

@@ -22,8 +22,6 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   Status ReplyWithSnapshotList(fuse_req_t request, const VolumeInfo& volume, InodeId directory,
                                fuse_ino_t directory_node);
   SnapshotPins& pins() { return pins_; }
-  // `check` tells whether the mount squashes root in a volume now. A node's key has only the state at its lookup.
-  void SetSquashCheck(std::function<bool(VolumeId)> check) { squash_check_ = std::move(check); }
 
  private:
   // Empty unless `node` is a `.snapshots`.
@@ -32,6 +30,7 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   Task<Status> CheckAccess(fuse_req_t request, fuse_ino_t node, uint32_t bits);
 
   double GetEntryTimeout(const NodeKey& key) const override;
+  double GetAttributeTimeout(const Attributes& attributes) const override;
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> LookUpSnapshot(fuse_req_t request, fuse_ino_t list_node, NodeKey list_key, std::string name);
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
@@ -43,7 +42,6 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
 
   ServerPool& pool_;
   SnapshotPins pins_;
-  std::function<bool(VolumeId)> squash_check_;
 };
 
 }  // namespace rowan

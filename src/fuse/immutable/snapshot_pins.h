@@ -21,6 +21,8 @@ class SnapshotPins {
   // Also takes over the predecessor's handles and pins.
   void Start(ClientFinder find_client);
   void Stop() { tasks_.Cancel(); }
+  // Only between Start and Stop. It attaches an idle volume.
+  Task<Result<VolumeClient*>> FindClient(VolumeId volume) const { return find_client_(volume); }
 
   // Completes after the first attempt at the pin, or after a bounded wait. kStale if the snapshot is gone; after other
   // errors the attempts continue in the background. Call RemoveHandle whatever the result is. Both can be repeated.

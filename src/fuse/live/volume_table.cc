@@ -52,10 +52,7 @@ VolumeTable::VolumeTable(FuseConnection& connection, ServerPool& pool, SnapshotF
       options_(std::move(options)),
       client_options_(std::move(client_options)) {}
 
-VolumeTable::~VolumeTable() {
-  snapshots_.pins().Stop();
-  snapshots_.SetSquashCheck(nullptr);
-}
+VolumeTable::~VolumeTable() { snapshots_.pins().Stop(); }
 
 Task<Status> VolumeTable::Start() {
   for (RetainedRecord& record : connection_.retained_memory().TakeInheritedRecords(RecordKind::kMountedVolume)) {
@@ -65,12 +62,6 @@ Task<Status> VolumeTable::Start() {
       ROWAN_CO_RETURN_IF_ERROR(co_await Attach(volume));
     }
   }
-  snapshots_.SetSquashCheck([this](VolumeId id) {
-    return std::ranges::any_of(volumes_, [&](const auto& entry) {
-      const std::unique_ptr<VolumeClient>& client = entry.second.attachment.client;
-      return client && client->volume().id == id && client->volume().is_root_squashed;
-    });
-  });
   snapshots_.pins().Start(std::bind_front(&VolumeTable::FindClient, this));
   if (options_.has_all_volumes) {
     sweeps_.Spawn(RunSweeps());
