@@ -89,7 +89,8 @@ AppendResponse RaftCore::MakeAppendResponse() const {
           .is_counted = !recovery_ || recovery_->floor().has_value(),
           .is_log_full = (IsLogFull() && commit_index_ > checkpoint_index_) || DefersEntry(log_.last_index() + 1),
           .needs_snapshot = needs_snapshot_,
-          .is_space_low = host_condition_.is_space_low,
+          // The leader takes a member that is unfit for lack of space for a whole copy.
+          .is_space_low = host_condition_.is_space_low && !host_condition_.lacks_records,
           .fitness = fitness_.fitness()};
 }
 

@@ -1,6 +1,4 @@
 // Replicas and sites that an earlier release has left without some records, through the upgrade.
-#include <gtest/gtest-spi.h>
-
 #include "meta/checks/replica_comparer.h"
 #include "rpc/schema/upgrade.h"
 #include "rpc/schema/volume_move.h"
@@ -15,10 +13,10 @@ using testing::IsEmpty;
 
 class DamagedMapTest : public ScenarioTest {
  protected:
-  void StartWithFile(FeatureVersion feature_version, size_t site_count = 0) {
-    StartCluster({.site_count = site_count, .configure = [&](NodeConfig& config) {
-                    config.meta.catalog.initial_feature_version = feature_version;
-                    if (feature_version == kFeatureVersion4) config.meta.raft.retained_log_bytes = 1;
+  void StartWithFile(size_t site_count = 0, std::function<void(NodeConfig&)> configure = [](NodeConfig&) {}) {
+    StartCluster({.site_count = site_count, .configure = [configure](NodeConfig& config) {
+                    config.meta.catalog.initial_feature_version = kFeatureVersion4;
+                    configure(config);
                   }});
     client_ = &MountVolume();
     file_ = CreateWrittenFile(*client_, "texture");
@@ -42,16 +40,52 @@ class DamagedMapTest : public ScenarioTest {
     return volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kLive, volume::RecordKind::kChunk);
   }
 
-  void DamageReplicas(const std::vector<std::string>& nodes, const volume::Key& prefix) {
+  std::string GetStorePath() const { return fmt::format("raft/{}/store-1", volume_.group); }
+
+  // Leaves the replicas as they are, after a comparison that has missed the damage or has found it on all of them.
+  void DamageComparedReplicas(const std::vector<std::string>& nodes, const volume::Key& prefix) {
     for (const std::string& node : nodes) {
       GetHost(node).CutPower();
-      DeleteRecords(node, fmt::format("raft/{}/store-1", volume_.group), prefix);
+      DeleteRecords(node, GetStorePath(), prefix);
       cluster_->StartNode(node);
       cluster_->RunFor(20s);
     }
   }
 
-  void Upgrade() { ASSERT_THAT(Run(cluster_->CallCatalog(UpgradeClusterRequest{kFeatureVersion4})), IsOk()); }
+  // Restarts the meta servers other than `stopped_node` on maps as Rowan 0.3 leaves them: never compared.
+  void DamageReplicas(const std::vector<std::string>& nodes, const volume::Key& prefix,
+                      const std::string& stopped_node = "") {
+    const std::vector<std::string> all_nodes = cluster_->ListNodes(NodeKind::kMeta);
+    for (const std::string& node : all_nodes) GetHost(node).CutPower();
+    for (const std::string& node : all_nodes) {
+      DeleteRecords(node, GetStorePath(), volume::Key(volume::Table::kReplicasCompared));
+    }
+    for (const std::string& node : nodes) DeleteRecords(node, GetStorePath(), prefix);
+    for (const std::string& node : all_nodes) {
+      if (node != stopped_node) cluster_->StartNode(node);
+    }
+    CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
+  }
+
+  // The same for the maps of site-0, which stays stopped.
+  void StopUnverifiedSite(bool is_damaged) {
+    cluster_->RunFor(10s);  // For a checkpoint.
+    GetHost("site-0").CutPower();
+    DeleteRecords("site-0", "maps", volume::Key('V'));
+    if (is_damaged) DeleteRecords("site-0", "maps", GetChunkPrefix());
+  }
+
+  // Its lost chunk then passes for one of its holes.
+  void MakeFileSparse() {
+    ASSERT_THAT(Run(client_->volume().Mutate(SetAttributes{.inode = file_, .size = kGiB})), IsOk());
+    ASSERT_THAT(Run(client_->volume().Mutate(CloseFile{file_})), IsOk());
+    cluster_->RunFor(10s);  // For a checkpoint.
+  }
+
+  void Upgrade() {
+    cluster_->RunFor(20s);  // Until all nodes have started.
+    ASSERT_THAT(Run(cluster_->CallCatalog(UpgradeClusterRequest{kFeatureVersion5})), IsOk());
+  }
 
   MapSummary CheckVolume() {
     const CheckVolumeMapRequest request{volume_.group, volume_.id, cluster_->runtime().GetRandom() | 1};
@@ -92,12 +126,13 @@ class DamagedMapTest : public ScenarioTest {
 // The parameter is the only whole replica.
 class DamagedReplicasTest : public DamagedMapTest, public testing::WithParamInterface<const char*> {};
 
-TEST_P(DamagedReplicasTest, MajorityIsRebuiltFromTheWholeReplicaAfterTheUpgrade) {
-  StartWithFile(kFeatureVersion3);
+TEST_P(DamagedReplicasTest, MajorityIsRebuiltFromTheWholeReplica) {
+  StartWithFile();
+  MakeFileSparse();
   std::vector<std::string> nodes = cluster_->ListNodes(NodeKind::kMeta);
   std::erase(nodes, GetParam());
   DamageReplicas(nodes, GetChunkPrefix());
-  Upgrade();
+  EXPECT_THAT(Read(MountVolume(), file_), IsOkAndHolds(1));
   cluster_->RunFor(1min);
   EXPECT_EQ(cluster_->GetMetric("shard_discarded_replicas_total"), 2);
   EXPECT_THAT(cluster_->WaitUntilHealthy(), IsOk());
@@ -108,37 +143,48 @@ TEST_P(DamagedReplicasTest, MajorityIsRebuiltFromTheWholeReplicaAfterTheUpgrade)
 INSTANTIATE_TEST_SUITE_P(Members, DamagedReplicasTest, testing::Values("meta-0", "meta-1", "meta-2"));
 
 TEST_F(DamagedMapTest, NothingIsCollectedOnTheWordOfADamagedLeader) {
-  StartWithFile(kFeatureVersion3);
-  std::vector<std::string> nodes = cluster_->ListNodes(NodeKind::kMeta);
-  const std::string whole_node = nodes.back();
-  nodes.pop_back();
-  DamageReplicas(nodes, volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kObjects));
-  GetHost(whole_node).Pause(/*freezes_clock=*/false);
+  StartWithFile();
+  DamageReplicas({"meta-0", "meta-1"}, volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kObjects), "meta-2");
   cluster_->RunFor(2min);  // Several sweeps of the stores for orphans.
-  ASSERT_NE(cluster_->FindLeader(volume_.group), whole_node);
-  GetHost(whole_node).Resume();
-  cluster_->RunFor(10s);
-  Upgrade();
-  cluster_->RunFor(1min);
+  ASSERT_THAT(cluster_->FindLeader(volume_.group), testing::AnyOf("meta-0", "meta-1"));
+  cluster_->StartNode("meta-2");
+  cluster_->RunFor(3min);
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
   CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
   ExpectFileWithoutEachMember();
 }
 
-TEST_F(DamagedMapTest, DamagedReplicaLeavesTheLeadershipToAWholeOneBeforeTheUpgrade) {
-  StartWithFile(kFeatureVersion3);
-  const std::string leader = cluster_->FindLeader(volume_.group);
-  DamageReplicas({leader}, GetChunkPrefix());
-  EXPECT_NE(cluster_->FindLeader(volume_.group), leader);
-  CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
+// Otherwise the whole replica would fall behind the log, and get a snapshot of a damaged one.
+TEST_F(DamagedMapTest, DamagedLeaderServesNothingUntilTheWholeReplicaReturns) {
+  StartWithFile(/*site_count=*/0, [](NodeConfig& config) { config.meta.raft.retained_log_bytes = 64 * kKiB; });
+  MakeFileSparse();
+  DamageReplicas({"meta-0", "meta-1"}, GetChunkPrefix(), "meta-2");
+  Future<Result<uint64_t>> write_id = Start(ReadWriteId(client_->reader(), file_, kRange));
+  Future<Result<InodeId>> creation = Start(client_->CreateFile("added"));
+  cluster_->RunFor(30s);
+  EXPECT_FALSE(write_id.is_set());
+  EXPECT_FALSE(creation.is_set());
+  EXPECT_THAT(Run(cluster_->CallShard(ValidateRequest{volume_.group})).status().message,
+              testing::HasSubstr("lacks records"));
+  cluster_->StartNode("meta-2");
+  cluster_->RunFor(2min);
+  ExpectFileWithoutEachMember();
+}
+
+TEST_F(DamagedMapTest, WholeReplicaServesAndRepairsWithoutTheThirdMember) {
+  StartWithFile();
+  MakeFileSparse();
+  DamageReplicas({"meta-0"}, GetChunkPrefix(), "meta-2");
   EXPECT_THAT(Read(MountVolume(), file_), IsOkAndHolds(1));
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetMetric("shard_discarded_replicas_total") == 1; }));
 }
 
 TEST_F(DamagedMapTest, SiteKeepsItsMapIfEveryReplicaIsDamaged) {
-  StartWithFile(kFeatureVersion3, /*site_count=*/1);
+  StartWithFile(/*site_count=*/1);
   const ReleaseNumber release = *cluster_->Publish(kVolumeName);
-  cluster_->RunFor(10s);
+  StopUnverifiedSite(/*is_damaged=*/false);
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  cluster_->StartNode("site-0");
   Upgrade();
   cluster_->RunFor(30s);
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total"), 0);
@@ -146,18 +192,17 @@ TEST_F(DamagedMapTest, SiteKeepsItsMapIfEveryReplicaIsDamaged) {
 }
 
 TEST_F(DamagedMapTest, SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo) {
-  StartWithFile(kFeatureVersion3, /*site_count=*/1);
+  StartWithFile(/*site_count=*/1);
   const ReleaseNumber release = *cluster_->Publish(kVolumeName);
-  cluster_->RunFor(10s);
+  StopUnverifiedSite(/*is_damaged=*/true);
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
-  GetHost("site-0").CutPower();
-  DeleteRecords("site-0", "maps", GetChunkPrefix());
   cluster_->StartNode("site-0");
   Upgrade();
   cluster_->RunFor(30s);
   EXPECT_EQ(ReadReleasedFile(AddHostOfFirstSite(), release, file_).code(), ErrorCode::kIoError);
   CutPowerAndRestart({"site-0"});
   cluster_->RunFor(10s);
+  client_ = &MountVolume();
   const InodeId whole_file = CreateWrittenFile(*client_, "whole");
   ASSERT_THAT(Run(client_->volume().Mutate(CloseFile{whole_file})), IsOk());
   const ReleaseNumber later_release = *cluster_->Publish(kVolumeName);
@@ -168,7 +213,7 @@ TEST_F(DamagedMapTest, SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo)
 }
 
 TEST_F(DamagedMapTest, GatewayRefusesADamagedFileIfEveryReplicaIsDamaged) {
-  StartWithFile(kFeatureVersion3);
+  StartWithFile();
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
   Upgrade();
   cluster_->RunFor(30s);
@@ -181,21 +226,29 @@ TEST_F(DamagedMapTest, GatewayRefusesADamagedFileIfEveryReplicaIsDamaged) {
   EXPECT_THAT(Read(client, whole_file, {0, kRange.offset}), IsOkAndHolds(0));
 }
 
-// Expected failure, site-1: the lost range passes for one of the file's holes.
-TEST_F(DamagedMapTest, GatewayRefusesADamagedSparseFileIfEveryReplicaIsDamaged) {
-  StartWithFile(kFeatureVersion3);
-  ASSERT_THAT(Run(client_->volume().Mutate(SetAttributes{.inode = file_, .size = kGiB})), IsOk());
-  cluster_->RunFor(10s);  // For a checkpoint.
+TEST_F(DamagedMapTest, SparseFileNeverReadsAsZerosIfEveryReplicaIsDamaged) {
+  StartWithFile();
+  MakeFileSparse();
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  Future<Result<uint64_t>> write_id = Start(ReadWriteId(client_->reader(), file_, kRange));
   Upgrade();
-  cluster_->RunFor(30s);
+  EXPECT_EQ(Run(write_id.Get()).code(), ErrorCode::kIoError);
+  CutPowerAndRestart(cluster_->ListNodes());
+  EXPECT_EQ(Read(MountVolume(), file_).code(), ErrorCode::kIoError);
+}
+
+TEST_F(DamagedMapTest, DamageThatThePreviousReleaseHasAcceptedIsMarkedAfterTheUpgrade) {
+  StartWithFile();
+  MakeFileSparse();
+  DamageComparedReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  Upgrade();
+  cluster_->RunFor(10s);
   CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
-  const Result<uint64_t> write_id = Read(MountVolume(), file_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(write_id, testing::Not(IsOkAndHolds(0))), "write_id");
+  EXPECT_EQ(Read(MountVolume(), file_).code(), ErrorCode::kIoError);
 }
 
 TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {
-  StartWithFile(kFeatureVersion3);
+  StartWithFile();
   DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
   Upgrade();
   cluster_->RunFor(20s);
@@ -205,10 +258,10 @@ TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {
 }
 
 TEST_F(DamagedMapTest, RaftSnapshotIsFollowedByAComparison) {
-  StartWithFile(kFeatureVersion4);
+  StartWithFile(/*site_count=*/0, [](NodeConfig& config) { config.meta.raft.retained_log_bytes = 1; });
   std::vector<std::string> followers = cluster_->ListNodes(NodeKind::kMeta);
   std::erase(followers, cluster_->FindLeader(volume_.group));
-  DamageReplicas({followers[0]}, GetChunkPrefix());
+  DamageComparedReplicas({followers[0]}, GetChunkPrefix());
   GetHost(followers[1]).CutPower();
   ASSERT_THAT(Run(client_->CreateFile("missed")), IsOk());
   cluster_->RunFor(20s);  // The leader discards that entry.
@@ -219,7 +272,7 @@ TEST_F(DamagedMapTest, RaftSnapshotIsFollowedByAComparison) {
 }
 
 TEST_F(DamagedMapTest, MoveIsRepeatedIfItsCopyLacksRecords) {
-  StartWithFile(kFeatureVersion4);
+  StartWithFile(/*site_count=*/0, [](NodeConfig& config) { config.meta.raft.retained_log_bytes = 1; });
   const GroupId target = volume_.group == GroupId(2) ? GroupId(3) : GroupId(2);
   const MoveShardVolumeRequest move{
       .group = volume_.group, .volume = volume_.id, .target = target, .move_id = LogIndex(1)};
@@ -240,18 +293,22 @@ TEST_F(DamagedMapTest, MoveIsRepeatedIfItsCopyLacksRecords) {
   EXPECT_EQ(CheckVolume().defect_count, 0);
 }
 
-TEST_F(DamagedMapTest, SiteStagesADamagedMapAgainAfterTheUpgrade) {
-  StartWithFile(kFeatureVersion3, /*site_count=*/2);
+TEST_F(DamagedMapTest, SiteStagesADamagedMapAgainBeforeItServes) {
+  StartWithFile(/*site_count=*/2);
+  MakeFileSparse();
   const ReleaseNumber release = *cluster_->Publish(kVolumeName);
-  GetHost("site-0").CutPower();
-  DeleteRecords("site-0", "maps", GetChunkPrefix());
+  SimulatedClient& host = AddHostOfFirstSite();
+  ViewReader reader(host.pool(), Run(host.channel().GetRelease(release))->volumes.front().view);
+  StopUnverifiedSite(/*is_damaged=*/true);
+  SetLinksBlocked("site-0", NodeKind::kMeta, true);
   cluster_->StartNode("site-0");
-  ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
-  Upgrade();
-  cluster_->RunFor(30s);
+  Future<Result<uint64_t>> write_id = Start(ReadWriteId(reader, file_, kRange));
+  cluster_->RunFor(10s);
+  EXPECT_FALSE(write_id.is_set());
+  SetLinksBlocked("site-0", NodeKind::kMeta, false);
+  EXPECT_THAT(Run(write_id.Get()), IsOkAndHolds(1));
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-0"), 1);
   EXPECT_EQ(cluster_->GetMetric("site_map_resets_total", "site-1"), 0);
-  ExpectFileAtFirstSite(release);
 }
 
 TEST(ReplicaRankingTest, PrefersFewerDefectsThenTheMajorityThenMoreRecords) {

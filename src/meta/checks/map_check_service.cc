@@ -2,7 +2,7 @@
 
 namespace rowan {
 
-MapCheckService::MapCheckService(NodeContext context, Shard& shard) : runtime_(context.runtime), shard_(shard) {
+MapCheckService::MapCheckService(NodeContext context, Shard& shard) : shard_(shard) {
   context.rpc_server.Register(this, &MapCheckService::HandleCheckVolume);
   context.rpc_server.Register(this, &MapCheckService::HandleGetSummary);
   context.rpc_server.Register(this, &MapCheckService::HandleDiscard);
@@ -16,18 +16,14 @@ std::optional<Problem> MapCheckService::FindProblem() {
     return Problem{Severity::kDataAtRisk,
                    fmt::format("its replica of shard {} lacks records; run `rowan fsck`", group)};
   }
-  // A notice, because `status --check` must pass for the upgrade to go on, which is what repairs the replica.
-  return Problem{Severity::kNotice,
-                 fmt::format("its replica of shard {} lacks records; after `rowan cluster upgrade` it is rebuilt if "
-                             "another has them, and until then it leads only if no other can",
+  return Problem{Severity::kDataAtRisk,
+                 fmt::format("its replica of shard {} lacks records, and serves nothing until all replicas have been "
+                             "compared; start every meta server of the cell, and run `rowan cluster upgrade`",
                              group)};
 }
 
 bool MapCheckService::CheckLacksRecords() {
-  if (!shard_.CheckStorage().ok() || shard_.AreReplicasCompared()) return false;
-  MapChecks& checks = shard_.map_checks();
-  if (!checks.has_shard_check()) checks.StartShardCheck(runtime_.GetRandom() | 1);
-  return checks.defect_count().value_or(0) > 0;
+  return shard_.CheckStorage().ok() && !shard_.CheckRecordsAreUsable().ok() && shard_.map_checks().defect_count();
 }
 
 Status MapCheckService::CheckGroup(GroupId group) {
@@ -63,12 +59,9 @@ Task<Result<Empty>> MapCheckService::HandleDiscard(const PeerIdentity& /*peer*/,
 Task<Result<DifferencePage>> MapCheckService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                    ReadComparedDifferenceRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckGroup(request.difference.group));
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<DifferencePage> {
-    if (!shard_.AreReplicasCompared()) {
-      return MakeError(ErrorCode::kUnavailable, "the replicas of shard {} are not compared yet", shard_.group().id());
-    }
-    return state.queries().ReadDifference(request.difference);
-  });
+  ROWAN_CO_RETURN_IF_ERROR(shard_.CheckRecordsAreUsable());
+  co_return co_await shard_.RunFreshQuery(
+      [&](ShardState& state) { return state.queries().ReadDifference(request.difference); });
 }
 
 }  // namespace rowan

@@ -23,7 +23,6 @@ class MapCheckService {
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadComparedDifferenceRequest request);
   Status CheckGroup(GroupId group);
 
-  Runtime& runtime_;
   Shard& shard_;
 };
 

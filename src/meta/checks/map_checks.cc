@@ -10,12 +10,12 @@ constexpr size_t kMaxRunningCheckCount = 4;
 constexpr size_t kMaxKeptCheckCount = 64;
 
 Task<> RunCheck(WriteBehindStore& store, std::shared_ptr<volume::MapChecker> checker,
-                std::function<void(const MapSummary&)> on_finished) {
+                std::function<void(volume::MapChecker&)> on_finished) {
   while (!checker->is_finished()) {
     const Status status = co_await store.RunOffLoop([checker] { return checker->CheckNextPage(); });
     if (!status.ok()) co_return store.SetError(status);
   }
-  on_finished(checker->summary());
+  on_finished(*checker);
 }
 
 }  // namespace
@@ -24,9 +24,10 @@ void MapChecks::StartCheck(uint64_t check_id, VolumeId volume) {
   state_.FlushCaches();
   Check& check = checks_[check_id];
   check.task.Spawn(RunCheck(store_, std::make_shared<volume::MapChecker>(store_.CreateSnapshot(), volume),
-                            [this, &check, volume](const MapSummary& summary) {
-                              check.summary = summary;
-                              if (!volume) defect_count_ = summary.defect_count;
+                            [this, &check, volume](volume::MapChecker& checker) {
+                              check.summary = checker.summary();
+                              check.incomplete_inodes = checker.TakeIncompleteInodes();
+                              if (!volume) defect_count_ = check.summary->defect_count;
                             }));
 }
 
@@ -52,6 +53,11 @@ Result<std::optional<MapSummary>> MapChecks::GetSummary(uint64_t check_id) const
   const auto found = checks_.find(check_id);
   if (found == checks_.end()) return MakeError(ErrorCode::kNotFound, "this member has not begun check {}", check_id);
   return found->second.summary;
+}
+
+Result<std::vector<InodeId>> MapChecks::GetIncompleteInodes(uint64_t check_id) const {
+  ROWAN_RETURN_IF_ERROR(GetSummary(check_id));
+  return checks_.at(check_id).incomplete_inodes;
 }
 
 void MapChecks::DiscardStore() {

@@ -18,6 +18,8 @@ class MapChecks {
   void StartShardCheck(uint64_t check_id);
   // Empty while the check is running. kNotFound if it is unknown.
   Result<std::optional<MapSummary>> GetSummary(uint64_t check_id) const;
+  // Of a volume's check that has ended. kNotFound if it is unknown.
+  Result<std::vector<InodeId>> GetIncompleteInodes(uint64_t check_id) const;
 
   bool has_shard_check() const { return checks_.contains(shard_check_id_); }
   // Of the last check of all records that has ended.
@@ -28,6 +30,7 @@ class MapChecks {
  private:
   struct Check {
     std::optional<MapSummary> summary;
+    std::vector<InodeId> incomplete_inodes;
     TaskGroup task;
   };
 

@@ -12,6 +12,7 @@ constexpr Duration kCallTimeout = 5s;
 // How long a member may fail to answer, or take to apply the comparison's entry.
 constexpr Duration kMemberTimeout = 10s;
 constexpr Duration kMemberRetryDelay = 100ms;
+constexpr size_t kMaxInodesPerEntry = 256;
 
 }  // namespace
 
@@ -38,12 +39,12 @@ ReplicaComparer::ReplicaComparer(NodeContext context, Shard& shard, Duration int
 
 Task<> ReplicaComparer::Run() {
   Runtime& runtime = context_.runtime;
-  while (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion4)) {
-    co_await context_.cluster.topology_changed().Wait();
-  }
-  TimePoint due_time = runtime.Now() + (shard_.AreReplicasCompared() ? interval_ : Duration());
+  TimePoint due_time = runtime.Now() + interval_;
+  std::optional<FeatureVersion> known_version;
   Duration retry_delay = kMinRetryDelay;
   for (uint64_t snapshot_count = shard_.group().GetSentSnapshotCount();; co_await runtime.Sleep(kPollInterval)) {
+    const FeatureVersion version = context_.cluster.topology().feature_version;
+    if (std::exchange(known_version, version) != version && IsResultMissing()) due_time = runtime.Now();
     if (runtime.Now() < due_time && snapshot_count == shard_.group().GetSentSnapshotCount()) continue;
     snapshot_count = shard_.group().GetSentSnapshotCount();
     const Status status = co_await CompareReplicas();
@@ -51,6 +52,26 @@ Task<> ReplicaComparer::Run() {
     due_time = runtime.Now() + (status.ok() ? interval_ : retry_delay);
     retry_delay = status.ok() ? kMinRetryDelay : std::min(2 * retry_delay, kMaxRetryDelay);
   }
+}
+
+bool ReplicaComparer::IsResultMissing() {
+  return context_.cluster.topology().HasFeatureVersion(kFeatureVersion5) ? !shard_.AreIncompleteInodesMarked()
+                                                                         : !shard_.AreReplicasCompared();
+}
+
+Task<Status> ReplicaComparer::MarkIncompleteInodes(VolumeId volume) {
+  const uint64_t check_id = context_.runtime.GetRandom() | 1;
+  ROWAN_CO_RETURN_IF_ERROR(shard_.map_checks().StartVolumeCheck(check_id, volume));
+  ROWAN_CO_RETURN_IF_ERROR(co_await FetchSummary(context_.cluster.self().id, check_id));
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<InodeId> inodes, shard_.map_checks().GetIncompleteInodes(check_id));
+  if (!inodes.empty()) LogError("{} inodes of volume {} lack records on every replica", inodes.size(), volume);
+  for (std::span rest(inodes); !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), kMaxInodesPerEntry));
+    rest = rest.subspan(batch.size());
+    MarkIncompleteInodesCommand command{volume, {batch.begin(), batch.end()}};
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ProposeInTerm(term_, std::move(command)));
+  }
+  co_return {};
 }
 
 template <typename Request>
@@ -110,11 +131,19 @@ Task<Status> ReplicaComparer::CompareReplicas() {
     co_return MakeError(ErrorCode::kCorrupt, "they differ");
   }
   ROWAN_CO_RETURN_IF_ERROR(absence);
-  if (!shard_.AreReplicasCompared()) {
+  const bool has_defects = replicas.front().summary.defect_count > 0;
+  if (IsResultMissing()) {
+    if (has_defects) {
+      ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(context_.cluster.topology().feature_version, kFeatureVersion5,
+                                                   "marking the records that all of them lack"));
+      for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await MarkIncompleteInodes(volume));
+      }
+    }
     ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ProposeInTerm(term_, CompareReplicasCommand{id, /*are_equal=*/true}));
   }
   ++context_.runtime.metrics().GetValue("shard_replica_comparisons_total");
-  if (replicas.front().summary.defect_count == 0) co_return {};
+  if (!has_defects) co_return {};
   co_return MakeError(ErrorCode::kCorrupt, "all of them lack the same records; run `rowan fsck`");
 }
 

@@ -1,7 +1,8 @@
 // A leader's comparison of the shard's replicas at one log entry, and the rebuild of those that differ from the most
-// complete one. Releases 0.2 and 0.3 could lose records in a Raft snapshot without an error, and a replica stays so.
+// complete one. Rowan 0.2 and 0.3 could lose records in a Raft snapshot without an error, and a replica stays so. What
+// all replicas lack is marked, once (volume/map/incomplete_inodes.h).
 //
-// It runs from feature version 4 on: until all replicas have once been equal, after each Raft snapshot, and daily.
+// It runs until that has happened, after each Raft snapshot, and daily.
 #pragma once
 
 #include "meta/shard/shard.h"
@@ -26,6 +27,9 @@ class ReplicaComparer {
   Task<> Run();
   // Succeeds if all members have equal records without a defect.
   Task<Status> CompareReplicas();
+  // Whether the shard lacks a result that the present feature version can record.
+  bool IsResultMissing();
+  Task<Status> MarkIncompleteInodes(VolumeId volume);
   Task<Result<MapSummary>> FetchSummary(NodeId node, uint64_t comparison_id);
   template <typename Request>
   Task<Result<typename Request::Response>> CallMember(NodeId node, Request request);

@@ -36,7 +36,6 @@ Task<> GarbageCollector::Run() {
 }
 
 Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, bool waits_for_watermarks) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await FreeInodes(volume));
   }

@@ -46,6 +46,9 @@ class ShardStateMachine final : public StateMachine {
     are_replicas_compared_ = are_replicas_compared_ || store_.Get(volume::Key(volume::Table::kReplicasCompared));
     return are_replicas_compared_;
   }
+  bool AreIncompleteInodesMarked() {
+    return !store_.Get(volume::Key(volume::Table::kReplicasCompared)).value_or("").empty();
+  }
 
  private:
   WriteBehindStore& store_;
@@ -71,18 +74,17 @@ bool Shard::AreReplicasCompared() {
   return static_cast<ShardStateMachine&>(group_.state_machine()).AreReplicasCompared();
 }
 
-Task<Status> Shard::ConfirmRecordsAreWhole() {
-  Runtime& runtime = context_.runtime;
-  for (const TimePoint deadline = runtime.Now() + kMaxCheckWait;; co_await runtime.Sleep(kCheckPollInterval)) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
-    const std::optional<uint64_t> defect_count = map_checks().defect_count();
-    if (defect_count == 0 || AreReplicasCompared()) co_return {};
-    if (defect_count || runtime.Now() >= deadline) {
-      co_return MakeError(ErrorCode::kUnavailable, "this replica of shard {} {}", group_.id(),
-                          defect_count ? "lacks records; see `rowan status`" : "is being checked");
-    }
-    if (!map_checks().has_shard_check()) map_checks().StartShardCheck(runtime.GetRandom() | 1);
-  }
+bool Shard::AreIncompleteInodesMarked() {
+  return static_cast<ShardStateMachine&>(group_.state_machine()).AreIncompleteInodesMarked();
+}
+
+Status Shard::CheckRecordsAreUsable() {
+  ROWAN_RETURN_IF_ERROR(CheckStorage());
+  const std::optional<uint64_t> defect_count = map_checks().defect_count();
+  if (AreReplicasCompared() || defect_count == 0) return {};
+  if (!map_checks().has_shard_check()) map_checks().StartShardCheck(context_.runtime.GetRandom() | 1);
+  return MakeError(ErrorCode::kUnavailable, "this replica of shard {} {}", group_.id(),
+                   defect_count ? "lacks records; see `rowan status`" : "is being checked");
 }
 
 Task<Result<std::optional<MapSummary>>> Shard::PollMapCheck(uint64_t check_id) {

@@ -71,9 +71,11 @@ class Shard {
   Status CheckStorage() const;
   // Whether a comparison has found all replicas equal, since the last release that could damage one.
   bool AreReplicasCompared();
-  // Succeeds if the replicas are compared, or if this one has no defect. Nothing may be deleted or copied on the word
-  // of another, because a better replica may replace it. kUnavailable after a bounded wait for the check.
-  Task<Status> ConfirmRecordsAreWhole();
+  // Whether the inodes that lack records on all replicas have been marked. It implies AreReplicasCompared.
+  bool AreIncompleteInodesMarked();
+  // Succeeds if the replicas are compared, or if this one has no defect; otherwise a better replica may replace it, so
+  // it must serve nothing. Starts the check of a replica that has had none.
+  Status CheckRecordsAreUsable();
   // As MapChecks::GetSummary, after a bounded wait for the end of the check.
   Task<Result<std::optional<MapSummary>>> PollMapCheck(uint64_t check_id);
   CommitPoint GetCommitPoint() const { return group_.GetCommitPoint(); }

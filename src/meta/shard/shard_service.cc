@@ -15,6 +15,7 @@ namespace {
 // A release holds a volume for milliseconds. Waiting is cheaper than having clients send their payload again.
 constexpr Duration kMaxHoldWait = 500ms;
 constexpr Duration kExpiryPollInterval = 10ms;
+constexpr Duration kMapCheckPollInterval = 5ms;
 constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
 // Even at their longest encoding, they fit into one message.
 constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
@@ -191,8 +192,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),
-      backup_worker(context, shard, *leases, *recalls, *cuts),
-      replica_comparer(context, shard, options.comparison_interval) {}
+      backup_worker(context, shard, *leases, *recalls, *cuts) {}
 
 ShardService::Leadership::~Leadership() {
   cuts->Stop();
@@ -254,22 +254,38 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
 }
 
 std::set<NodeId> ShardService::ListFencedNodes() {
-  return IsLeading() ? shard_.state().queries().GetFencedNodes() : std::set<NodeId>();
+  return shard_.group().GetLeaderTerm() ? shard_.state().queries().GetFencedNodes() : std::set<NodeId>();
 }
 
 Task<> ShardService::FollowLeadership() {
   RaftGroup& group = shard_.group();
+  TaskGroup beginning;
   for (Term term;; co_await group.leadership_changed().Wait()) {
     if (std::exchange(term, group.GetLeaderTerm()) == group.GetLeaderTerm()) continue;
+    beginning.Cancel();
     leadership_ = nullptr;
-    if (term) leadership_ = std::make_unique<Leadership>(context_, shard_, payload_, options_);
+    replica_comparer_.reset();
+    if (term) {
+      beginning.Spawn(BeginLeadership(term));
+      replica_comparer_.emplace(context_, shard_, options_.comparison_interval);
+    }
     context_.cluster.RequestHeartbeat();
+  }
+}
+
+Task<> ShardService::BeginLeadership(Term term) {
+  for (; shard_.group().GetLeaderTerm() == term; co_await context_.runtime.Sleep(kMapCheckPollInterval)) {
+    if (!shard_.CheckRecordsAreUsable().ok()) continue;
+    leadership_ = std::make_unique<Leadership>(context_, shard_, payload_, options_);
+    co_return;
   }
 }
 
 Status ShardService::CheckLeadership(GroupId group) {
   if (group != shard_.group().id()) return MakeError(ErrorCode::kNotLeader);
-  return IsLeading() ? Status() : shard_.group().MakeNotLeaderError();
+  if (IsLeading()) return {};
+  if (shard_.group().GetLeaderTerm() && map_check_service_.CheckLacksRecords()) return shard_.CheckRecordsAreUsable();
+  return shard_.group().MakeNotLeaderError();
 }
 
 template <typename Command>
@@ -351,10 +367,7 @@ Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request re
     }
   }
   if constexpr (std::is_same_v<Request, HoldVolumeRequest>) {
-    // An earlier feature version has no drains, so frequent removals would prevent every hold.
-    if (context_.cluster.topology().HasFeatureVersion(kFeatureVersion3)) {
-      ROWAN_CO_RETURN_IF_ERROR(leadership_->drains.AdmitHold(request.volume));
-    }
+    ROWAN_CO_RETURN_IF_ERROR(leadership_->drains.AdmitHold(request.volume));
   }
   if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
     // A hold begins only when no file is open for writing.
@@ -390,10 +403,6 @@ Task<Result<typename Request::Response>> ShardService::HandleBackupProposal(cons
 
 template <typename Request, typename Command>
 Task<Result<Empty>> ShardService::HandleQuotaChange(const PeerIdentity& peer, Request request) {
-  if (std::is_same_v<Request, SetUserQuotaRequest> &&
-      !context_.cluster.topology().HasFeatureVersion(kFeatureVersion3)) {
-    co_return MakeError(ErrorCode::kUnavailable, "the shard's leader has not reached feature version 3");
-  }
   ROWAN_CO_RETURN_IF_ERROR((co_await HandleProposal<Request, Command>(peer, request)));
   // Hosts may be buffering under the previous quota. One that is slow to answer gets no further allowance either.
   if (request.quota_bytes != 0 && IsLeading()) {
@@ -408,9 +417,6 @@ template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleBackupQuery(const PeerIdentity& /*peer*/,
                                                                          Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  if (std::is_same_v<Request, ReadMirrorPageRequest>) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
-  }
   auto response =
       co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
   if constexpr (std::is_same_v<Request, GetBackupStatusRequest>) {
@@ -555,14 +561,12 @@ Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer
 Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                 ReadDifferenceRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ReadDifference(request); });
 }
 
 Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
                                                                         CheckObjectsRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ConfirmRecordsAreWhole());
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
     return state.garbage().GetObjectStates(request.objects);
   });

@@ -49,12 +49,13 @@ class ShardService {
     SpaceReclaimer space_reclaimer;
     VolumeMover volume_mover;
     BackupWorker backup_worker;
-    ReplicaComparer replica_comparer;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };
 
   Task<> FollowLeadership();
+  // Begins to serve in `term` once this replica's records are usable.
+  Task<> BeginLeadership(Term term);
   bool IsLeading() { return leadership_ && leadership_->term == shard_.group().GetLeaderTerm(); }
   // kNotLeader unless `group` is this shard, and this node leads it.
   Status CheckLeadership(GroupId group);
@@ -104,6 +105,7 @@ class ShardService {
   Shard shard_;
   VolumeNameService volume_name_service_{context_.rpc_server, shard_};
   MapCheckService map_check_service_{context_, shard_};
+  std::optional<ReplicaComparer> replica_comparer_;  // While the shard leads, even if it does not serve yet.
   std::unique_ptr<Leadership> leadership_;
   TaskGroup tasks_;
 };

@@ -1,4 +1,4 @@
-// Checks of a shard's records, and the comparison of its replicas. Callers require feature version 4.
+// Checks of a shard's records, and the comparison of its replicas.
 #pragma once
 
 #include <optional>
@@ -52,7 +52,7 @@ struct DiscardReplicaRequest {
   uint64_t comparison_id = 0;
 };
 
-// As `difference`, but kUnavailable until all replicas of the shard have been found equal.
+// As `difference`, but kUnavailable from a replica that a more complete one may replace.
 struct ReadComparedDifferenceRequest {
   static constexpr Method kMethod{783, "ReadComparedDifference", Role::kServer};
   using Response = DifferencePage;

@@ -42,7 +42,7 @@ void ExtentEditor::PunchHole(const ByteRange& range) {
 void ExtentEditor::Resize(uint64_t size) {
   if (size < file_.attributes.size) UnmapRange(size, CountChunks(file_.attributes.size) * kChunkBytes);
   file_.attributes.size = size;
-  if (size == 0) file_.lacks_data = false;
+  if (size == 0) file_.lacks_data = file_.lacks_records = false;
 }
 
 void ExtentEditor::AdvanceRemoval() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/legacy_errors.h"
+#include "volume/map/incomplete_inodes.h"
 
 namespace rowan::volume {
 namespace {
@@ -53,9 +54,10 @@ void VisitExtents(VolumeId volume, const Chunk& chunk, uint64_t index, const Byt
 // A range cannot have more bytes of holes than its whole file. If it does, the map has lost chunks, which must not read
 // as zeros. Without `removals`, `mapped_bytes` is exact and counts only bytes below the size.
 Status ValidateHoles(const Inode& file, uint64_t hole_bytes) {
+  if (file.lacks_records && hole_bytes > 0) return MakeMissingRecordsError(file.id());
   const uint64_t size = file.attributes.size;
   if (!file.removals.empty() || hole_bytes <= size - std::min(size, file.mapped_bytes)) return {};
-  return MakeError(ErrorCode::kIoError, "inode {} lacks map records; run `rowan fsck`", file.id());
+  return MakeMissingRecordsError(file.id());
 }
 
 }  // namespace
@@ -145,7 +147,7 @@ size_t MapReader::CountExtents(const Inode& file, const ByteRange& range) {
 
 // `range` is not clipped to the file: a truncation changes the extents past the new end.
 bool MapReader::IsRangeUnchanged(const Inode& file, const ByteRange& range, Version cached_version) {
-  if (!cached_version || cached_version < min_cached_version_ || cached_version > version_) {
+  if (file.lacks_records || !cached_version || cached_version < min_cached_version_ || cached_version > version_) {
     return false;
   }
   if (file.map_version <= cached_version) return true;
@@ -168,6 +170,9 @@ Result<Answer> MapReader::AnswerTyped(const LookupQuery& query) {
   if (query.name == "..") return AnswerTyped(GetAttributesQuery{directory->parent});
   ROWAN_RETURN_IF_ERROR(ValidateName(query.name));
   const Entry* entry = map_.Find<Entry>(snapshot_, query.directory, ComputeCookie(query.directory, query.name));
+  if (directory->lacks_records && (entry == nullptr || map_.Find<Inode>(snapshot_, entry->inode) == nullptr)) {
+    return MakeMissingRecordsError(query.directory);
+  }
   // Search paths make this the most frequent answer, so it has no message.
   if (entry == nullptr || entry->name != query.name) return MakeError(ErrorCode::kNotFound);
   ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindEntryTarget(*entry));
@@ -194,11 +199,14 @@ Result<Answer> MapReader::AnswerTyped(const ReadDirectoryQuery& query) {
     for (const Record& record : records.records) {
       if (page.entries.size() == max_count) return Answer(std::move(page));
       auto entry = DecodeStored<Entry>(map_.store(), record.payload);
+      if (directory->lacks_records && map_.Find<Inode>(snapshot_, entry.inode) == nullptr) continue;
       ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindEntryTarget(entry));
       page.entries.push_back({std::move(entry.name), record.key.index, inode->attributes});
     }
   }
-  page.is_last = !next_key;
+  // The listing of an incomplete directory has the remaining entries, and then an error in place of its end.
+  if (directory->lacks_records && !next_key && page.entries.empty()) return MakeMissingRecordsError(query.directory);
+  page.is_last = !next_key && !directory->lacks_records;
   return Answer(std::move(page));
 }
 
@@ -210,7 +218,9 @@ Result<Answer> MapReader::AnswerTyped(const ReadSymlinkQuery& query) {
 
 Result<Answer> MapReader::AnswerTyped(const GetXattrQuery& query) {
   ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
-  if (const Xattrs* xattrs = inode->attributes.has_xattrs ? map_.Find<Xattrs>(snapshot_, query.inode) : nullptr) {
+  if (inode->attributes.has_xattrs) {
+    const Xattrs* xattrs = map_.Find<Xattrs>(snapshot_, query.inode);
+    if (xattrs == nullptr) return MakeMissingRecordsError(query.inode);
     if (const auto found = xattrs->values.find(query.name); found != xattrs->values.end()) return Answer(found->second);
   }
   return MakeError(ErrorCode::kNoAttribute);
@@ -219,7 +229,9 @@ Result<Answer> MapReader::AnswerTyped(const GetXattrQuery& query) {
 Result<Answer> MapReader::AnswerTyped(const ListXattrsQuery& query) {
   ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
   std::vector<std::string> names;
-  if (const Xattrs* xattrs = inode->attributes.has_xattrs ? map_.Find<Xattrs>(snapshot_, query.inode) : nullptr) {
+  if (inode->attributes.has_xattrs) {
+    const Xattrs* xattrs = map_.Find<Xattrs>(snapshot_, query.inode);
+    if (xattrs == nullptr) return MakeMissingRecordsError(query.inode);
     for (const auto& [name, value] : xattrs->values) names.push_back(name);
   }
   return Answer(std::move(names));

@@ -114,6 +114,7 @@ struct Inode {
   std::vector<LinkName> earlier_links;     // See link_names.h. Feature version 4.
   // A mirror could not copy it, or a snapshot dropped it as unlinked. Unreadable until emptied. Feature version 4.
   bool lacks_data = false;
+  bool lacks_records = false;  // See incomplete_inodes.h. Feature version 5.
 };
 
 inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }

@@ -3,6 +3,7 @@
 
 #include "rpc/schema/extents_checksum.h"
 #include "volume/map/extent_editor.h"
+#include "volume/map/incomplete_inodes.h"
 #include "volume/operations/operations.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/unfinished_files.h"
@@ -139,7 +140,12 @@ OperationResult ApplyOperation(const OperationContext& context, const CopyRange&
     range.length = extents[kMaxExtentsPerOperation].file_offset - source_offset;
     extents.resize(kMaxExtentsPerOperation);
   }
-  for (Extent& extent : extents) extent.file_offset = extent.file_offset - source_offset + range.offset;
+  uint64_t hole_bytes = range.length;
+  for (Extent& extent : extents) {
+    extent.file_offset = extent.file_offset - source_offset + range.offset;
+    hole_bytes -= extent.source.length;
+  }
+  if (source->value.lacks_records && hole_bytes > 0) return MakeMissingRecordsError(operation.source_inode);
   OperationResult result =
       WriteExtents(context, *target, range, extents, /*object_size=*/0, operation.clears_privilege_bits);
   if (result.ok()) context.volume.header.has_shared_extents = true;

@@ -83,6 +83,7 @@ void MapChecker::FinishPass() {
   is_finished_ = true;
   if (is_naming_files_) {
     summary_.damaged_files = volume_checker_->ListDamagedFiles();
+    incomplete_inodes_ = volume_checker_->ListIncompleteInodes();
     return;
   }
   summary_.defect_count += unchecked_volumes_.size() + (volume_checker_ ? volume_checker_->CountDefects() : 0);

@@ -18,6 +18,8 @@ class MapChecker {
   Status CheckNextPage();
   bool is_finished() const { return is_finished_; }
   const MapSummary& summary() const { return summary_; }
+  // Only of a single volume. See VolumeChecker::ListIncompleteInodes.
+  std::vector<InodeId> TakeIncompleteInodes() { return std::move(incomplete_inodes_); }
 
  private:
   void AddRecord(std::string_view key, std::string_view value);
@@ -37,6 +39,7 @@ class MapChecker {
   bool is_naming_files_ = false;
   bool is_finished_ = false;
   MapSummary summary_;
+  std::vector<InodeId> incomplete_inodes_;
 };
 
 }  // namespace rowan::volume

@@ -264,12 +264,20 @@ struct AdvanceMigration {
 };
 
 // Each member summarizes its records at this entry (meta/checks/replica_comparer.h). With `are_equal`, the entry
-// records the result instead. Requires feature version 4.
+// records the result instead, and from feature version 5 on also that all incomplete inodes are marked.
 struct CompareReplicasCommand {
   using Format = LogEntryFormat;
   using Response = Empty;
   uint64_t comparison_id = 0;
   bool are_equal = false;
+};
+
+// See volume/map/incomplete_inodes.h. Requires feature version 5.
+struct MarkIncompleteInodesCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  std::vector<InodeId> inodes;
 };
 
 using ShardOperation =
@@ -281,7 +289,7 @@ using ShardOperation =
                  SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
                  AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
                  DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
-                 RecordVolumeDeletionCommand>;
+                 RecordVolumeDeletionCommand, MarkIncompleteInodesCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

@@ -3,6 +3,7 @@
 #include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/shard_backups.h"
 #include "volume/backup/staged_changes.h"
+#include "volume/map/incomplete_inodes.h"
 #include "volume/map/reclamation.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/mutation_dispatch.h"
@@ -77,6 +78,7 @@ class CommandExecutor {
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
   Empty Execute(const CompareReplicasCommand& command);
+  Result<Empty> Execute(const MarkIncompleteInodesCommand& command);
   Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
   Result<ArrivalState> Execute(const ReceiveVolumeCommand& command) { return ShardMigrations(shard_).Execute(command); }
   template <BackupCommand T>
@@ -370,8 +372,15 @@ Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
 }
 
 Empty CommandExecutor::Execute(const CompareReplicasCommand& command) {
-  if (command.are_equal) shard_.store.Put(Key(Table::kReplicasCompared), {});
+  if (command.are_equal)
+    shard_.store.Put(Key(Table::kReplicasCompared), feature_version_ >= kFeatureVersion5 ? "m" : "");
   return {};
+}
+
+Result<Empty> CommandExecutor::Execute(const MarkIncompleteInodesCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  MarkIncompleteInodes(*volume, command.inodes);
+  return Empty();
 }
 
 Empty CommandExecutor::Execute(const ForgetObjects& command) {

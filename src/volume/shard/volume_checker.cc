@@ -107,6 +107,11 @@ void VolumeChecker::AddVersion(const RecordKey& key, Version end_stamp, std::str
         files_with_lost_data_.insert(key.inode);
       }
     }
+    if constexpr (std::is_same_v<T, Entry>) {
+      if (damaged_buckets_.contains(record.inode.value() % buckets_.size())) {
+        directories_by_entry_target_.emplace(record.inode, key.inode);
+      }
+    }
     if constexpr (std::is_same_v<T, Chunk>) AddChunk(key, end_stamp, std::move(record));
   };
   add_record(std::type_identity<Chunk>());
@@ -160,10 +165,10 @@ void VolumeChecker::AddReference(const ObjectId& object, uint64_t byte_count) {
 uint64_t VolumeChecker::CountDefects() {
   FinishPreviousVersion(nullptr);
   is_naming_files_ = true;
-  uint64_t count = 0;
   for (size_t index = 0; index < buckets_.size(); ++index) {
-    if (!buckets_[index].IsZero() && ++count <= kMaxNamedFiles) damaged_buckets_.insert(index);
+    if (!buckets_[index].IsZero()) damaged_buckets_.insert(index);
   }
+  uint64_t count = damaged_buckets_.size();
   for (const bool is_correct :
        {has_header_, inode_count_balance_.IsZero(), reference_balance_ == 0, history_index_balance_ == 0,
         record_counts_[VolumeTable::kSessions] == header_.session_count,
@@ -190,6 +195,18 @@ std::string VolumeChecker::FindPath(InodeId inode) {
     inode = record.parent;
   }
   return path.empty() ? "/" : path;
+}
+
+std::vector<InodeId> VolumeChecker::ListIncompleteInodes() {
+  std::set<InodeId> inodes;
+  for (const auto& [inode, balance] : inode_balances_) {
+    if (!balance.IsZero()) inodes.insert(inode);
+  }
+  for (const auto& [target, directory] : directories_by_entry_target_) {
+    const Key key = MakeVolumeKey(volume_, VolumeTable::kLive, RecordKey{RecordKind::kInode, target});
+    if (!inode_balances_[target].IsZero() && !store_.Get(key)) inodes.insert(directory);
+  }
+  return {inodes.begin(), inodes.end()};
 }
 
 std::vector<std::string> VolumeChecker::ListDamagedFiles() {

@@ -1,5 +1,6 @@
 // Checks the stored records of one volume against the totals that other records keep of them, for the live map and all
-// snapshots in one pass and in bounded memory. A second pass can name the affected files.
+// snapshots in one pass and in bounded memory. A second pass finds the affected inodes, in memory that grows with
+// the damage.
 #pragma once
 
 #include <map>
@@ -20,6 +21,8 @@ class VolumeChecker {
   uint64_t CountDefects();
   // Ends the second pass, or the first if that found no defect.
   std::vector<std::string> ListDamagedFiles();
+  // After the second pass: all inodes that lack a record, and the directories that name a lost inode.
+  std::vector<InodeId> ListIncompleteInodes();
 
  private:
   struct Balance {
@@ -61,6 +64,7 @@ class VolumeChecker {
   bool is_naming_files_ = false;
   std::set<size_t> damaged_buckets_;
   std::map<InodeId, Balance> inode_balances_;
+  std::set<std::pair<InodeId, InodeId>> directories_by_entry_target_;  // For the targets in `damaged_buckets_`.
   std::set<InodeId> files_with_unknown_objects_;
 };
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/raft/core_cluster.h"
@@ -169,12 +168,10 @@ TEST(RaftCoreTest, StoreThatLacksRecordsMakesNoOtherRedundant) {
   EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
 }
 
-// Expected failure, meta10-3. A response does not say why its sender is unfit.
 TEST(RaftCoreTest, StoreThatLacksRecordsOnAFullDiskMakesNoOtherRedundant) {
   CoreCluster cluster(3);
   TickWithFullDisks(cluster, {2, 3}, 1s, /*damaged_numbers=*/{2});
-  const bool is_redundant = cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_redundant), "is_redundant");
+  EXPECT_FALSE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
 }
 
 TEST(RaftCoreTest, LeaderThatLacksRecordsSendsNoSnapshotToAFullDisk) {
