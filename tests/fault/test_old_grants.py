@@ -18,7 +18,8 @@ def can_read(path):
     return False
 
 
-def check_squash_of_an_old_grant_ends(cluster):
+def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(create_cluster):
+    cluster = create_cluster(*CLUSTER_OPTIONS)
     cluster.kill_nodes("gateway-1")
     cluster.run("volume", "create", "files")
     cluster.run("volume", "move", "files", "shard-3")
@@ -42,7 +43,3 @@ def check_squash_of_an_old_grant_ends(cluster):
     wait_until(lambda: can_read(private), "root has its permissions again", 40)
     (mount.path / "created").touch()
     assert (mount.path / "created").stat().st_uid == 0
-
-
-def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(create_cluster):
-    check_squash_of_an_old_grant_ends(create_cluster(*CLUSTER_OPTIONS))

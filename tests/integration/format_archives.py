@@ -15,7 +15,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import Cluster, wait_until
+from harness import Cluster, run_rowan, wait_until
 
 TEXTURE = random.Random(1).randbytes(10_000)
 LEASED_NAMES = ("saved", "buffered")
@@ -193,7 +193,7 @@ def pack_archive(cluster, name):
 
 
 @contextlib.contextmanager
-def start_archived_cluster(create_cluster, name):
+def start_archived_cluster(create_cluster, name, node_command_prefix=()):
     cluster = create_cluster(is_started=False)
     subprocess.run(["tar", "-xf", get_archive_path(name), "-C", cluster.root], check=True)
     donor = create_cluster("--stores", len(cluster.list_nodes("store")), "--gateways", 1, "--sites", 1)
@@ -202,7 +202,7 @@ def start_archived_cluster(create_cluster, name):
     with subprocess.Popen(NAMESPACE_COMMAND, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as namespace:
         assert namespace.stdout.readline()
         cluster.command_prefix = ["nsenter", f"--net=/proc/{namespace.pid}/ns/net"]
-        cluster.run("cluster", "up", cluster.directory)
+        run_rowan("cluster", "up", cluster.directory, command_prefix=[*cluster.command_prefix, *node_command_prefix])
         yield cluster
 
 

@@ -1,42 +1,29 @@
 """Single faults and calls while two releases run."""
 
+import contextlib
 import errno
 import fcntl
-import mmap
 import os
-import shutil
-import signal
-import subprocess
-import sys
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from cut_support import CONTENT, OVERLAPPING_WRITER, run_writer
 from harness import wait_until
 from harness.network import Network
-from lock_support import FileUser, can_lock
-from mount_support import MIB, expect_errno, requires_root
-from page_cache_support import append_bytes, write_with_repetition
-from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
-from writer_support import start_long_drain, wait_until_blocked
+from mount_support import expect_errno
+from upgrade_support import SMALL_CLUSTER, iterate_upgrade_phases, mount_with_each_release, run_task
 
 NODE_HOSTS = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 0, "store-1": 1, "store-2": 2, "gateway-0": 3}
 CLIENT_HOST = 4
+QUOTA_BYTES = 32 << 20
 
-# Forbids every truncation, and exits with 0 only if that refuses the open.
-LANDLOCK_SCRIPT = """import ctypes, os, sys
-CREATE_RULESET, RESTRICT_SELF, SET_NO_NEW_PRIVILEGES, ACCESS_TRUNCATE = 444, 446, 38, 1 << 14
-libc = ctypes.CDLL(None)
-ruleset = libc.syscall(CREATE_RULESET, ctypes.byref(ctypes.c_uint64(ACCESS_TRUNCATE)), 8, 0)
-assert libc.prctl(SET_NO_NEW_PRIVILEGES, 1, 0, 0, 0) == 0 and libc.syscall(RESTRICT_SELF, ruleset, 0) == 0
-try:
-    os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC)
-except PermissionError:
-    sys.exit(0)
-sys.exit(1)
-"""
+
+@pytest.fixture
+def old_cluster(create_old_cluster):
+    cluster = create_old_cluster(*SMALL_CLUSTER)
+    cluster.run("volume", "create", "assets")
+    cluster.run("volume", "create", "limited", "--quota", QUOTA_BYTES)
+    return cluster
 
 
 @pytest.mark.parametrize("upgraded_names", [("meta-1", "meta-2"), ("meta-0",)], ids=["old-leader", "old-relays"])
@@ -66,153 +53,81 @@ def test_calls_are_relayed_between_releases(create_cluster, old_release, request
             assert path.read_text() == str(index)
 
 
-@pytest.fixture
-def atomic_truncation_root(old_feature_version, request):
-    """The root of a mount that 0.2 has created and this build serves. Only its kernel sends O_TRUNC with an open."""
-    if old_feature_version != 2:
-        pytest.skip("needs PREVIOUS_RELEASE=375f99c")
-    client = request.getfixturevalue("old_client")
-    client.start()
-    return client.path
+def fill_quota(mount, quota_bytes):
+    """Checks that exactly `quota_bytes` fit, and frees them again."""
+    (mount / "full").write_bytes(b"x" * quota_bytes)
+    with expect_errno(errno.EDQUOT):
+        (mount / "excess").write_bytes(b"x" * 4096)
+    for name in ("full", "excess"):
+        (mount / name).unlink()
 
 
-@pytest.mark.parametrize("is_open", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="KB9: an open file is truncated before Landlock refuses that", raises=AssertionError))])
-def test_open_that_landlock_refuses_keeps_the_file_after_a_takeover(atomic_truncation_root, shots_cluster, is_open):
-    path = atomic_truncation_root / "scene"
-    (shots_cluster.mount("shots").path / "scene").write_text("saved")
-    with open(path if is_open else os.devnull):
-        subprocess.run([sys.executable, "-c", LANDLOCK_SCRIPT, path], check=True)
-    assert path.read_text() == "saved"
+def test_quotas_bind_write_back_hosts_of_both_releases(old_cluster, old_release):
+    mounts = mount_with_each_release(old_cluster, old_release, "limited", "--write-back")
+    for _ in iterate_upgrade_phases(old_cluster):
+        for mount in mounts:
+            fill_quota(mount, QUOTA_BYTES)
+    old_cluster.run("volume", "quota", "limited", "--user", os.getuid(), QUOTA_BYTES // 4)
+    wait_until(lambda: not old_cluster.run_json("volume", "quota", "limited")["is_counting"], "the files are counted")
+    # A running mount learns of the confirmation with a delay, and a new one at once.
+    for mount in mounts + mount_with_each_release(old_cluster, old_release, "limited", "--write-back"):
+        fill_quota(mount, QUOTA_BYTES // 4)
 
 
-@pytest.mark.parametrize("content", ["", "new"])
-def test_open_without_new_privileges_truncates_after_a_takeover(atomic_truncation_root, shots_cluster, content):
-    other_path = shots_cluster.mount("shots").path / "scene"
-    other_path.write_text("old content")
-    script = 'exec 3>"$0"; test ! -s "$1" && printf %s "$2" >&3'
-    subprocess.run(["setpriv", "--no-new-privs", "sh", "-c", script, atomic_truncation_root / "scene", other_path,
-                    content], check=True)
-    assert other_path.read_text() == content
+def test_audit_trail_has_the_calls_of_both_releases(old_cluster, old_release):
+    mounts = mount_with_each_release(old_cluster, old_release, "assets")
+    expected = []
+    for phase in iterate_upgrade_phases(old_cluster):
+        for mount in mounts:
+            (mount / phase).touch()
+            (mount / phase).unlink()
+            expected.append((f"/{phase}", os.getuid()))
+    records = old_cluster.run_json("volume", "audit", "assets")["records"]
+    assert [(record["path"], record["user_id"]) for record in records] == expected
+    assert all(record["client"] and record["host"] for record in records)
 
 
-@pytest.mark.parametrize("signal_name, expected_content", [("SIGALRM", "new"), ("SIGTERM", "old content")])
-def test_signal_during_a_truncation_does_not_mix_contents_after_a_takeover(
-        create_cluster, old_release, old_feature_version, signal_name, expected_content):
-    if old_feature_version != 2:
-        pytest.skip("needs PREVIOUS_RELEASE=375f99c")
-    cluster = create_cluster("--sites", 1, "--gateways", 1, "--stores", 3)
+def test_locks_exclude_hosts_of_both_releases(old_cluster, old_release):
+    paths = [mount / "scene" for mount in mount_with_each_release(old_cluster, old_release, "assets")]
+    for _ in iterate_upgrade_phases(old_cluster):
+        for holder_path, other_path in (paths, paths[::-1]):
+            with holder_path.open("w") as holder, other_path.open("w") as other:
+                fcntl.flock(holder, fcntl.LOCK_EX)
+                with expect_errno(errno.EAGAIN):
+                    fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.parametrize("options", [(), ("--write-back",)], ids=["default", "write-back"])
+def test_publish_drains_writers_of_both_releases(old_cluster, old_release, options):
+    cluster = old_cluster
+    mounts = mount_with_each_release(cluster, old_release, "assets", *options)
+    with contextlib.ExitStack() as writers:
+        for index, mount in enumerate(mounts):
+            (mount / str(index)).mkdir()
+            writers.enter_context(run_writer(OVERLAPPING_WRITER, mount / str(index)))
+        for _ in iterate_upgrade_phases(cluster):
+            cluster.run("release", "publish", "assets")
+    releases = cluster.mount_release("assets").path
+    for index in range(len(mounts)):
+        assert {path.read_bytes() for path in releases.glob(f"releases/*/assets/{index}/*")} == {CONTENT}
+
+
+def test_old_programs_work_on_a_cluster_that_this_build_has_created(create_cluster, old_release, tmp_path):
+    cluster = create_cluster(*SMALL_CLUSTER)
     cluster.run("volume", "create", "assets")
+    old_mount, new_mount = mount_with_each_release(cluster, old_release, "assets")
+    run_task(old_mount, new_mount, "old")
+    run_task(new_mount, old_mount, "new")
+    (tmp_path / "texture").write_bytes(CONTENT)
+    cluster.run("access", "issue", "host", cluster.root / "host")
+    cluster.run("access", "grant", "host", "--volume", "assets", "--write")
+    cluster.run("access", "grant", "host", "--channel", "assets")
+    config = cluster.root / "host/client.toml"
     cluster.command_prefix = old_release
-    client = cluster.mount("assets")
-    client.command_prefix = cluster.command_prefix = ()
-    client.start()
-    other_root = cluster.mount("assets").path
-    (other_root / "scene").write_text("old content")
-    script = f"""import os, signal, sys
-signal.signal(signal.{signal_name}, lambda *_: None)
-os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC), b"new")"""
-    with open(other_root / "busy", "w"):
-        publisher = start_long_drain(cluster)
-        writer = subprocess.Popen(["setpriv", "--no-new-privs", sys.executable, "-c", script, client.path / "scene"])
-        wait_until_blocked(writer)
-        time.sleep(1)  # The requests before the truncation.
-        writer.send_signal(getattr(signal, signal_name))
-        time.sleep(4)  # A signal ends only a request that is 3 s old.
-    assert (writer.wait(60) == 0, (other_root / "scene").read_text()) == (expected_content == "new", expected_content)
-    publisher.wait(60)
-
-
-def test_refused_open_keeps_a_running_program_after_a_takeover(atomic_truncation_root):
-    program = shutil.copy("/bin/cat", atomic_truncation_root)
-    with subprocess.Popen([program], stdin=subprocess.PIPE), expect_errno(errno.ETXTBSY):
-        os.open(program, os.O_RDONLY | os.O_TRUNC)
-    assert os.path.getsize(program) == os.path.getsize("/bin/cat")
-
-
-@pytest.fixture
-def old_client(shots_cluster, old_release):
-    """A mount of the previous release. Its `start` method takes it over with this build."""
-    shots_cluster.command_prefix = old_release
-    client = shots_cluster.mount("shots")
-    client.command_prefix = shots_cluster.command_prefix = ()
-    return client
-
-
-@requires_root
-@pytest.mark.parametrize("prefix", [(), pytest.param(
-    ("setpriv", "--bounding-set", "-sys_ptrace"),
-    marks=pytest.mark.xfail(reason="page3-4: the first write of a hidden caller gets EINTR", raises=AssertionError),
-)], ids=["root", "hidden"])
-def test_asynchronous_overwrite_succeeds_after_a_takeover(old_client, prefix):
-    old_client.command_prefix = prefix
-    path = old_client.path / "image"
-    path.write_bytes(b"x" * MIB)
-    write_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV)
-    with open(os.open(path, os.O_RDWR | os.O_DIRECT), "r+b", 0) as file:
-        old_client.start()
-        assert write_buffers(file.fileno(), [bytearray(4096)]) == 4096
-    assert path.read_bytes() == bytes(4096) + b"x" * (MIB - 4096)
-
-
-@pytest.mark.parametrize("flags", [os.O_DIRECT, 0])
-def test_asynchronous_append_overwrites_nothing_after_a_takeover(shots_cluster, old_client, flags):
-    remote_path = shots_cluster.mount("shots").path / "log"
-    with open(os.open(old_client.path / "log", os.O_WRONLY | os.O_CREAT | flags), "wb", 0) as file:
-        file.write(b"first ")
-        append_bytes(remote_path, b"second ")
-        old_client.start()
-        write_with_repetition(create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND), file, b"third")
-    assert remote_path.read_bytes() == b"first second third"
-
-
-def test_read_into_a_mapping_is_saved_beside_stat_after_a_takeover(shots_cluster, old_client):
-    old_client.start()
-    record_bytes = 4096
-    expected = os.urandom(500 * record_bytes)
-    path = old_client.path / "target"
-    path.write_bytes(bytes(len(expected)))
-    path.with_name("source").write_bytes(expected)
-    is_done = threading.Event()
-
-    def repeat_stat():
-        while not is_done.wait(0.002):
-            path.stat()
-
-    with (open(path.with_name("source"), "rb", 0) as source, open(path, "r+b", 0) as target,
-          mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(1) as executor):
-        stats = executor.submit(repeat_stat)
-        try:
-            for offset in range(0, len(expected), record_bytes):
-                with memoryview(mapping)[offset:offset + record_bytes] as record:
-                    assert os.preadv(source.fileno(), [record], offset) == record_bytes
-                mapping.flush()
-        finally:
-            is_done.set()
-        stats.result()
-    assert (shots_cluster.mount("shots").path / "target").read_bytes() == expected
-
-
-def test_unlock_of_the_last_lost_range_ends_errors_after_a_takeover(create_cluster, old_release):
-    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
-    cluster.run("volume", "create", "shots")
-    remote_path = cluster.mount("shots").path / "data"
+    cluster.run("--config", config, "import", tmp_path / "texture", "assets:texture")
+    cluster.run("--config", config, "export", "assets:texture", tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == CONTENT
+    cluster.command_prefix = ()
+    cluster.run("release", "publish", "assets")
     cluster.command_prefix = old_release
-    client = cluster.mount("shots")
-    client.command_prefix = cluster.command_prefix = ()
-    user = FileUser(client.path / "data")
-    for offset in (100, 300):
-        assert user.run_statement(f"fcntl.lockf(descriptor, fcntl.LOCK_EX, 20, {offset})") == 0
-    client.start()
-    # This call waits until the mount has learned the inherited ranges.
-    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 20, 500)") == 0
-    os.kill(client.get_pid(), signal.SIGSTOP)
-    try:
-        wait_until(lambda: can_lock(remote_path, fcntl.lockf), "the session has expired")
-    finally:
-        os.kill(client.get_pid(), signal.SIGCONT)
-    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 20, 100)") == 0
-    with expect_errno(errno.EIO):
-        (client.path / "directory").mkdir()
-    assert user.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_UN, 20, 300)") == 0
-    (client.path / "directory").mkdir()
+    assert (cluster.mount_release("assets", config=config).path / "current/assets/texture").read_bytes() == CONTENT
