@@ -10,10 +10,8 @@
 
 namespace rowan {
 
-// Pins `release`, or the current one, and blocks until `command` and all its descendants have exited. Returns the
-// command's exit code, or 128 plus the signal that ended it. It needs no privileges, configuration or runtime. Call it
-// from a process with one thread. It returns in a child process too if the command cannot start,
-// and the caller then reports the error. If either process is killed, the other kills all descendants.
+// Pins `release`, or the current one, and runs `command` as RunJob does. It needs no privileges, configuration or
+// runtime.
 Result<int> RunPinnedCommand(const std::string& mount_point, std::optional<ReleaseNumber> release,
                              const std::vector<std::string>& command);
 
