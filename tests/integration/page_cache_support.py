@@ -18,7 +18,7 @@ RWF_NOAPPEND = 0x20
 INTERFERENCE_SCRIPT = """
 import ctypes, mmap, os, select, sys
 path, method = sys.argv[1:]
-flags = {"copy": os.O_RDWR, "write_only_copy": os.O_WRONLY, "append": os.O_WRONLY | os.O_APPEND}.get(method, 0)
+flags = {"copy": os.O_RDWR, "append": os.O_WRONLY | os.O_APPEND}.get(method, 0)
 file, output = os.open(path, flags), os.memfd_create("output")
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
@@ -32,9 +32,6 @@ def call_link():
 
 def call_copy():
     os.copy_file_range(source, file, 1, 0, 0)
-
-# Unlike a copy into a file that may be mapped, it never becomes a write.
-call_write_only_copy = call_copy
 
 def call_chmod():
     os.fchmod(file, 0o644)
@@ -61,7 +58,6 @@ while not select.select([sys.stdin], [], [], 0.001)[0]:
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p
-MS_SYNC = 4
 USER_ID = 1234
 
 
@@ -76,17 +72,17 @@ def append_bytes(path, data):
 
 
 def count_resident_pages(mapping):
-    states = (ctypes.c_ubyte * (len(mapping) // PAGE))()
+    states = (ctypes.c_ubyte * -(-len(mapping) // PAGE))()
     address = ctypes.byref(ctypes.c_char.from_buffer(mapping))
     assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(len(mapping)), states) == 0
     return sum(state & 1 for state in states)
 
 
 @contextlib.contextmanager
-def map_beyond_end(file, length):
+def map_beyond_end(file, length, flags=mmap.MAP_SHARED):
     """Unlike Python's mmap, this neither checks the size nor duplicates the descriptor."""
     address = ctypes.c_void_p(LIBC.mmap(None, ctypes.c_size_t(length), mmap.PROT_READ | mmap.PROT_WRITE,
-                                        mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)))
+                                        flags, file.fileno(), ctypes.c_long(0)))
     try:
         yield (ctypes.c_char * length).from_address(address.value)
     finally:
@@ -134,22 +130,3 @@ def submit_waiting_call(executor, function, *arguments):
     result = executor.submit(function, *arguments)
     wait_until(lambda: is_waiting_for_mount(task_directory), "the call waits")
     return result
-
-
-@contextlib.contextmanager
-def map_new_file(path, size):
-    """Yields the file, its mapping and the mapping's address."""
-    with open(path, "w+b", 0) as file:
-        file.truncate(size)
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            yield file, mapping, ctypes.addressof(ctypes.c_char.from_buffer(mapping))
-
-
-def read_to_address(descriptor, address, length, offset):
-    """Unlike Python's own functions, it does not repeat the call after EINTR."""
-    return LIBC.pread(descriptor, ctypes.c_void_p(address), ctypes.c_size_t(length), ctypes.c_long(offset))
-
-
-def store_and_flush(mapping):
-    mapping[500:505] = b"store"
-    assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0

@@ -150,10 +150,10 @@ def test_close_that_a_demoted_volume_refuses_is_repeated(assets_cluster, is_rest
 
 def test_killed_mapper_is_noticed_after_its_writing_thread_has_ended(assets_cluster):
     root = assets_cluster.mount("assets").path
-    run_writer(root / "killed", MAPPING_SCRIPT + KILL_STATEMENT)
-    run_writer(root / "whole", MAPPING_SCRIPT)
-    run_writer(root / "unmapped", MAPPING_SCRIPT + "libc.msync(address, 8192, 4); libc.munmap(address, 8192)")
-    check_causes(assets_cluster, {"/killed": "writer-killed"})
+    run_writer(root / "killed-shm", MAPPING_SCRIPT + KILL_STATEMENT)
+    run_writer(root / "whole-shm", MAPPING_SCRIPT)
+    run_writer(root / "unmapped-shm", MAPPING_SCRIPT + "libc.msync(address, 8192, 4); libc.munmap(address, 8192)")
+    check_causes(assets_cluster, {"/killed-shm": "writer-killed"})
 
 
 @pytest.mark.parametrize("mock_options", [
@@ -165,9 +165,9 @@ def test_killed_mapper_without_dirty_pages_is_noticed(assets_cluster, tmp_path, 
             pytest.skip("the process connector needs the host's namespaces")
         use_old_pidfds(assets_cluster, tmp_path, *mock_options)
     mount = assets_cluster.mount("assets")
-    run_writer(mount.path / "whole", MAPPING_SCRIPT + "libc.msync(address, 8192, 4)")
+    run_writer(mount.path / "whole-shm", MAPPING_SCRIPT + "libc.msync(address, 8192, 4)")
     kill_mapper_without_dirty_pages(mount)
-    check_causes(assets_cluster, {"/texture": "writer-killed"})
+    check_causes(assets_cluster, {"/texture-shm": "writer-killed"})
 
 
 def test_killed_script_marks_the_existing_file_that_its_children_have_changed(assets_cluster):

@@ -1,17 +1,14 @@
-"""Open bugs of calls that reach a file through an overlay, a hole or the descriptor of a moved directory."""
+"""Open bugs of calls that reach a file through a hole or the descriptor of a moved directory."""
 
 import errno
-import fcntl
 import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from directory_support import rename_between_directories
-from lock_support import pause_mount
-from mount_support import MIB, requires_root, run
-from page_cache_support import PAGE, map_new_file, read_to_address, submit_waiting_call
+from mount_support import MIB, requires_root
+from page_cache_support import PAGE
 
 pytestmark = requires_root
 
@@ -23,36 +20,6 @@ def try_rename(source, target, **options):
     except OSError as error:
         return errno.errorcode[error.errno]
     return None
-
-
-@pytest.mark.usefixtures("deadlock_watchdog")
-@pytest.mark.xfail(reason="read10-5: the overlay's file has the inode number of its upper layer",
-                   raises=AssertionError, strict=False)
-def test_read_of_a_metadata_copy_into_a_mapping_is_saved(shots_cluster, mounts):
-    content = b"x" * (4 * PAGE)
-    source_mount = shots_cluster.mount("shots")
-    lower = source_mount.path / "image"
-    upper, work, merged = (shots_cluster.root / name for name in ("upper", "work", "merged"))
-    for path in (lower, upper, work, merged):
-        path.mkdir()
-    (lower / "file").write_bytes(content)
-    os.link(lower / "file", lower / "link")
-    options = f"lowerdir={lower},upperdir={upper},workdir={work},metacopy=on"
-    if subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", merged]).returncode != 0:
-        pytest.skip("the temporary directory cannot be the upper layer of an overlay with metacopy=on")
-    try:
-        (merged / "file").chmod(0o600)
-        with open(merged / "file", "rb", 0) as source, ThreadPoolExecutor(1) as executor, \
-                map_new_file(mounts[0] / "target", len(content)) as (target, mapping, address):
-            mapping[:] = bytes(len(content))
-            with pause_mount(source_mount):
-                read = submit_waiting_call(executor, read_to_address, source.fileno(), address, len(content), 0)
-                fcntl.flock(target, fcntl.LOCK_SH)
-            assert read.result() == len(content)
-            mapping.flush()
-    finally:
-        run("umount", "--lazy", merged)
-    assert (mounts[1] / "target").read_bytes().count(b"x") == len(content)
 
 
 @pytest.mark.xfail(reason="read10-6: the kernel refuses a write that starts beyond `ulimit -f` without a request",

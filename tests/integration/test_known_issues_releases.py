@@ -30,9 +30,9 @@ def test_killed_mapper_outside_the_pid_namespace_marks_its_file(assets_cluster):
                            *options]) as mount:
         try:
             wait_until(lambda: os.path.ismount(root), f"{root} is mounted")
-            run_writer(root / "half", MAPPING_SCRIPT + KILL_STATEMENT)
-            (root / "half").stat()
-            check_causes(assets_cluster, {"/half": "writer-killed"})
+            run_writer(root / "half-shm", MAPPING_SCRIPT + KILL_STATEMENT)
+            (root / "half-shm").stat()
+            check_causes(assets_cluster, {"/half-shm": "writer-killed"})
         finally:
             subprocess.run(["fusermount3", "-uzq", root], check=False)
             mount.kill()
@@ -58,4 +58,4 @@ def test_terminated_mapper_is_noticed_without_pidfd_status_in_a_network_namespac
     # Such a mount could not reach the cluster, so only its netlink sockets are refused.
     use_old_pidfds(assets_cluster, tmp_path, "-DREFUSES_CONNECTOR")
     kill_mapper_without_dirty_pages(assets_cluster.mount("assets"), signal.SIGTERM)
-    check_causes(assets_cluster, {"/texture": "writer-killed"})
+    check_causes(assets_cluster, {"/texture-shm": "writer-killed"})

@@ -2,7 +2,6 @@
 
 import ctypes
 import errno
-import mmap
 import multiprocessing
 import os
 import random
@@ -14,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from mount_support import MIB, expect_errno, requires_root
+from mount_support import expect_errno, requires_root
 from page_cache_support import RWF_NOAPPEND, append_bytes
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -24,24 +23,6 @@ NOBODY_ID = 65534
 CAPABILITY_NAME = "security.capability"
 CAPABILITY_VALUE = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
 NOAPPEND_ERRORS = (errno.EOPNOTSUPP, errno.EINVAL)
-
-
-@pytest.mark.parametrize("has_offset", [True, False], ids=["pread", "read"])
-def test_read_into_a_mapping_succeeds_while_its_other_pages_are_evicted(shots_cluster, has_offset):
-    root = shots_cluster.mount("shots", "--mapping-memory", "16M").path
-    read_bytes = MIB
-    expected = os.urandom(20 * MIB)
-    (root / "source").write_bytes(expected)
-    with open(root / "source", "rb", 0) as source, open(root / "target", "w+b", 0) as target:
-        target.truncate(len(expected))
-        with mmap.mmap(target.fileno(), 0) as mapping:
-            address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
-            for offset in range(0, len(expected), read_bytes):
-                # Python's own functions would repeat the call after EINTR.
-                arguments = (source.fileno(), address + offset, read_bytes)
-                result = LIBC.pread(*arguments, offset) if has_offset else LIBC.read(*arguments)
-                assert result == read_bytes, f"offset {offset}: {os.strerror(ctypes.get_errno())}"
-    assert (root / "target").read_bytes() == expected
 
 
 def test_noappend_flag_holds_at_the_size_before_another_hosts_append(mounts):

@@ -44,17 +44,19 @@ def describe_path(path):
     return oct(status.st_mode), xattrs, status.st_nlink, status.st_size, compute_digest(path.read_bytes())
 
 
-def read_status(path):
+def read_status(path, min_block_count):
     status = path.lstat()
-    return status.st_ino, status.st_nlink, status.st_blocks, status.st_mtime_ns, status.st_ctime_ns
+    block_count = max(status.st_blocks, min_block_count)
+    return status.st_ino, status.st_nlink, block_count, status.st_mtime_ns, status.st_ctime_ns
 
 
-def write_mapping(descriptor, offset, data):
+def write_mapping(descriptor, offset, data, flushes):
     if size := os.fstat(descriptor).st_size:
         offset %= size
         with mmap.mmap(descriptor, size) as mapping:
             mapping[offset:offset + len(data)] = data[:size - offset]
-            mapping.flush()
+            if flushes:
+                mapping.flush()
 
 
 def read_mapping(descriptor, flags):
@@ -95,9 +97,11 @@ class Handle:
 
 
 class Exerciser:
-    def __init__(self, seed, local, mounts):
+    """With `owner`, only that mount changes files, and it also uses shared mappings."""
+
+    def __init__(self, seed, local, mounts, owner=None):
         self.random = random.Random(seed)
-        self.local, self.mounts = local, mounts
+        self.local, self.mounts, self.owner = local, mounts, owner
         self.handles = []
 
     def list_paths(self):
@@ -132,7 +136,8 @@ class Exerciser:
             expected = capture_result(describe_path, self.local / path)
             for mount in self.mounts:
                 assert capture_result(describe_path, mount / path) == expected, (path, mount)
-            first, second = (capture_result(read_status, mount / path) for mount in self.mounts)
+            # A file that may have dirty pages counts at least one block.
+            first, second = (capture_result(read_status, mount / path, 1 if self.owner else 0) for mount in self.mounts)
             assert first == second, path
 
     def compare_trees(self):
@@ -178,13 +183,15 @@ class Exerciser:
                 "fallocate": (1, lambda file, root: os.posix_fallocate(file, offset, length)),
                 "punch_hole": (2, lambda file, root: punch_hole(file, offset, length)),
                 "fstat": (1, lambda file, root: (os.fstat(file).st_size, os.fstat(file).st_nlink)),
-                "write_mapping": (2, lambda file, root: write_mapping(file, offset, data)),
-                "read_shared_mapping": (1, lambda file, root: read_mapping(file, mmap.MAP_SHARED)),
                 "read_private_mapping": (1, lambda file, root: read_mapping(file, mmap.MAP_PRIVATE)),
                 "read_skipping_holes": (1, lambda file, root: read_skipping_holes(file)),
                 "copy_range": (2, lambda file, root: copy_range(root / source, file, other_offset, offset, length)),
                 "sendfile": (1, lambda file, root: send_file(file, offset, length)),
             }
+            if self.owner:
+                operations |= {
+                    "write_mapping": (6, lambda file, root: write_mapping(file, offset, data, other_offset % 2)),
+                    "read_shared_mapping": (3, lambda file, root: read_mapping(file, mmap.MAP_SHARED))}
             [kind] = self.random.choices(list(operations), [weight for weight, _ in operations.values()])
             self.compare(f"{kind}: {handle.descriptors[self.local]} offset={offset} length={length} source={source}",
                          handle.mount, lambda root: operations[kind][1](handle.descriptors[root], root))
@@ -205,7 +212,7 @@ class Exerciser:
                 os.close(descriptor)
 
     def run_operation(self):
-        mount, draw = self.random.choice(self.mounts), self.random.random()
+        mount, draw = self.owner or self.random.choice(self.mounts), self.random.random()
         if draw < 0.1:
             self.open_handle(mount)
         elif draw < 0.45 and self.handles:
@@ -229,3 +236,21 @@ def test_random_operations_match_a_local_directory(shots_cluster, tmp_path, opti
         exerciser.compare_trees()
     finally:
         exerciser.close_handles(0)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["write_through", "write_back"])
+def test_random_operations_with_shared_mappings_match_a_local_directory(shots_cluster, tmp_path, options, seed):
+    """Two hosts for which every file is mappable take turns, and a third compares."""
+    owners = [shots_cluster.mount("shots", "--mappable-files", "*", *options).path for _ in range(2)]
+    observer = shots_cluster.mount("shots").path
+    tmp_path.chmod(0o755)
+    for round_index in range(ROUND_COUNT):
+        owner = owners[round_index % 2]
+        exerciser = Exerciser(f"{options} {seed} {round_index}", tmp_path, [owner, observer], owner)
+        try:
+            for _ in range(OPERATIONS_PER_ROUND):
+                exerciser.run_operation()
+            exerciser.compare_trees()
+        finally:
+            exerciser.close_handles(0)

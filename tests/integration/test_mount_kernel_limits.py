@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from mount_support import MIB, requires_root, run, run_concurrently
-from page_cache_support import LIBC, MS_SYNC, PAGE, append_bytes, map_beyond_end
+from page_cache_support import append_bytes
 from system_call_support import (IOCB_CMD_PWRITEV, build_page_limit_script, create_asynchronous_call, is_uniform,
                                  mount_with_page_limit, write_up_to_size_limit)
 
@@ -37,20 +37,6 @@ def test_mapping_of_a_stopped_mount_is_not_stale(shots_cluster):
             os.kill(local.get_pid(), signal.SIGCONT)
             del address
     assert content == b"new"
-
-
-@pytest.mark.xfail(reason="KB12: the kernel crops the write-back of a page to its outdated size", raises=AssertionError,
-                   strict=False)
-def test_store_to_an_append_that_a_cached_page_lacks_is_saved(shots_cluster):
-    local_path, remote_path = (shots_cluster.mount("shots", "--no-leases").path / "file" for _ in range(2))
-    for _ in range(3):  # A poll may precede the store.
-        remote_path.write_bytes(b"a" * 100)
-        with open(local_path, "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:
-            mapping[0] = b"s"
-            append_bytes(remote_path, b"b" * 1000)
-            mapping[500:505] = b"store"
-            assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
-        assert remote_path.read_bytes()[500:505] == b"store"
 
 
 @pytest.mark.xfail(reason="KB23: no request announces that a write-only descriptor will append",

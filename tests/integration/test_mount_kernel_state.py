@@ -1,7 +1,6 @@
 """Calls that the kernel answers from its own size, pages or owner of a live file act on the current ones."""
 
 import contextlib
-import ctypes
 import errno
 import fcntl
 import mmap
@@ -9,7 +8,6 @@ import multiprocessing
 import os
 import signal
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,14 +16,14 @@ import pytest
 
 from exerciser_support import punch_hole
 from harness import wait_until
-from mount_support import MIB, acquire_leases, expect_errno, requires_root, run, start_python
-from page_cache_support import (INTERFERENCE_SCRIPT, LIBC, MS_SYNC, PAGE, USER_ID, act_as_user, append_bytes,
-                                count_resident_pages, create_unreadable_buffer, is_waiting_for_mount, map_beyond_end,
-                                pause_nodes, read_with_sendfile, write_with_repetition)
+from mount_support import MIB, acquire_leases, requires_root, run, start_python
+from page_cache_support import (INTERFERENCE_SCRIPT, PAGE, USER_ID, act_as_user, append_bytes, create_unreadable_buffer,
+                                is_waiting_for_mount, map_beyond_end, pause_nodes, read_with_sendfile,
+                                write_with_repetition)
 from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
 
 ROUND_COUNT = 20
-# Such a mount cannot watch its open files, like any mount of a cluster below feature version 4.
+# Such a mount cannot watch its open files.
 with_and_without_leases = pytest.mark.parametrize("options", [[], ["--no-leases"]], ids=["leases", "no-leases"])
 
 
@@ -223,35 +221,15 @@ def test_mapping_follows_an_own_change_that_applies_after_its_caller_was_killed(
                 wait_until(lambda: mapping[:] == paths[1].read_bytes(), "the mapping has the file's content", 15)
 
 
-def test_own_changes_and_stat_drop_no_pages(paths):
-    with open(paths[0], "w+b", 0) as file:
-        file.truncate(64 * PAGE)
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            def keeps_pages(index):
-                mapping[:] = bytes([index + 1]) * len(mapping)
-                mapping.flush()
-                paths[0].stat()
-                return count_resident_pages(mapping) == 64
-
-            assert_rounds_are_fresh(keeps_pages)
-
-
 @with_and_without_leases
-def test_dirty_mapping_does_not_delay_the_refresh_of_another_file(clients, paths):
-    with open(clients[0].path / "frame", "w+b", 0) as frame_file:
-        frame_file.truncate(64 * MIB)
-        paths[1].write_bytes(b"old")
-        with mmap.mmap(frame_file.fileno(), 0) as frame, open(paths[0], "rb") as file, \
-                mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
-            assert mapping[:] == b"old"
-            for offset in range(len(frame) - PAGE, -1, -PAGE):
-                frame[offset] = 1
-            # This makes the kernel write the frame's pages one by one, which takes a minute.
-            os.chmod(clients[1].path / "frame", 0o600)
-            with open(paths[1], "r+b") as remote:
-                remote.write(b"new")
-            wait_until(lambda: mapping[:] == b"new", "the mapping shows the new content", 15)
-            frame.flush()
+@pytest.mark.parametrize("cause", ["lock", "append"])
+def test_mapping_has_appended_data_after_a_call(paths, cause):
+    with open(paths[0], "a+b", 0) as file, map_beyond_end(file, PAGE, mmap.MAP_PRIVATE) as mapping:
+        file.write(b"x" * 10)
+        assert mapping[0] == b"x"
+        append_bytes(paths[1], b"y" * 100)
+        fcntl.flock(file, fcntl.LOCK_EX) if cause == "lock" else file.write(b"z")
+        assert mapping[:110] == b"x" * 10 + b"y" * 100
 
 
 def test_revert_refreshes_many_mappings(shots_cluster, clients):
@@ -268,50 +246,6 @@ def test_revert_refreshes_many_mappings(shots_cluster, clients):
         assert all(mapping[:] == b"new" for mapping in mappings)
         shots_cluster.run("volume", "revert", "shots", "old", "--yes")
         assert all(mapping[:] == b"old" for mapping in reversed(mappings))
-
-
-@with_and_without_leases
-@pytest.mark.parametrize("cause", ["lock", "append"])
-def test_mapped_store_to_appended_data_is_saved(paths, cause):
-    with open(paths[0], "a+b", 0) as file, map_beyond_end(file, PAGE) as mapping:
-        file.write(b"x" * 10)
-        append_bytes(paths[1], b"y" * 100)
-        fcntl.flock(file, fcntl.LOCK_EX) if cause == "lock" else file.write(b"z")
-        mapping[100] = b"!"
-        assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
-        assert paths[1].read_bytes()[99:102] == b"y!y"
-
-
-def test_read_into_a_mapping_is_saved_although_its_pages_are_dropped(shots_cluster, clients, paths):
-    expected = os.urandom(16 * PAGE)
-    (clients[1].path / "source").write_bytes(expected)
-    with open(paths[0], "w+b", 0) as target, open(clients[0].path / "source", "rb", 0) as source:
-        target.truncate(len(expected))
-        with mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor(2) as executor:
-            mapping[:] = bytes(len(mapping))
-            # The READ waits for the stores, with its buffer pinned. Saving unchanged pages needs no store.
-            reader_id = executor.submit(threading.get_native_id).result()
-            with pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
-                read = executor.submit(os.preadv, source.fileno(), [mapping], 0)
-                wait_until(lambda: is_waiting_for_mount(Path(f"/proc/self/task/{reader_id}")), "the read waits")
-                os.chmod(paths[1], 0o600)
-                os.close(os.open(paths[0], os.O_RDONLY))
-            assert read.result() == len(expected)
-            mapping.flush()
-    assert paths[1].read_bytes() == expected
-
-
-def test_close_reports_lost_mapped_writes_after_another_descriptor_has(shots_cluster):
-    shots_cluster.run("volume", "create", "small", "--quota", "1M")
-    path = shots_cluster.mount("small").path / "frame"
-    file = open(path, "w+b", 0)
-    file.truncate(2 * MIB)
-    with map_beyond_end(file, 2 * MIB) as mapping:
-        ctypes.memset(mapping, 1, 2 * MIB)
-        with contextlib.suppress(OSError):
-            os.close(os.open(path, os.O_RDONLY))
-    with expect_errno(errno.EDQUOT):
-        file.close()
 
 
 @pytest.mark.parametrize("options", [[], ["--no-leases"], ["--write-back"]])

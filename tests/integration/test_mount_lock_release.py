@@ -2,11 +2,9 @@
 
 import errno
 import fcntl
-import mmap
 import os
 import signal
 import struct
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,7 +12,7 @@ import pytest
 
 from harness import wait_until
 from lock_support import FileUser, can_lock, pause_mount
-from mount_support import expect_errno, run, start_python
+from mount_support import expect_errno, start_python
 
 # The child locks through a descriptor that its parent keeps.
 FORKED_LOCKER = """
@@ -136,29 +134,6 @@ def test_signal_that_dumps_core_ends_waiting_write(create_volume_cluster):
     writer.wait_until_blocked()
     writer.process.send_signal(signal.SIGXCPU)
     assert writer.process.wait(timeout=20) == -signal.SIGXCPU
-
-
-def test_locked_mapping_is_exclusive_after_fault_of_reader(create_volume_cluster):
-    first, second = mount_twice(create_volume_cluster())
-    (second.path / "index").write_bytes(bytes(mmap.PAGESIZE))
-    writer = FileUser(first.path / "index")
-    assert writer.run_statement("import mmap; fcntl.lockf(descriptor, fcntl.LOCK_SH)") == 0
-    assert writer.run_statement("mapping = mmap.mmap(descriptor, 0)") == 0
-    run(sys.executable, "-c", "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], 0), 0, prot=mmap.PROT_READ)[0]",
-        first.path / "index")
-    assert writer.run_statement("mapping[0] = 1") == 0
-    assert not can_lock(second.path / "index", fcntl.lockf, fcntl.LOCK_SH)
-
-
-def test_host_with_exclusive_lock_never_waits_for_mapping(create_volume_cluster):
-    """The order of locks and faults with which SQLite opens a database in WAL mode."""
-    first, second = mount_twice(create_volume_cluster())
-    (second.path / "index").write_bytes(bytes(mmap.PAGESIZE))
-    users = [FileUser(first.path / "index"), FileUser(second.path / "index")]
-    for user in users:
-        assert user.run_statement("import mmap; fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 128)") == 0
-    assert users[0].run_statement("mapping = mmap.mmap(descriptor, 0); mapping[0]") == 0
-    assert users[1].run_statement("fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 120)") == errno.EAGAIN
 
 
 def test_close_without_grant_ends_lock_once_grant_returns(create_volume_cluster):

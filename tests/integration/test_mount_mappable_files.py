@@ -407,10 +407,10 @@ def test_host_with_an_expired_session_goes_on_only_if_nobody_has_changed_its_fil
     local = cluster.mount("shots", "--gateway", "gateway-0", "--no-failover").path
     remote = cluster.mount("shots", "--gateway", "gateway-1", "--mappable-files", "").path
     for name in ("kept-shm", "lost-shm"):
-        (local / name).write_bytes(b"old")
+        (local / name).write_bytes(b"o" * PAGE)
     lost_file = open(local / "lost-shm", "r+b", 0)
     with map_file(local / "kept-shm") as (_, kept_mapping), mmap.mmap(lost_file.fileno(), 0) as lost_mapping:
-        kept_mapping[:] = lost_mapping[:] = b"own"
+        kept_mapping[:] = lost_mapping[:] = b"s" * PAGE
         with pause_nodes(cluster, ["gateway-0"]):
             wait_until(lambda: try_append(remote / "lost-shm", b" remote"), "the session has expired", 120)
         wait_until(lambda: count_resident_pages(lost_mapping) == 0, "the host has dropped the pages", 120)
@@ -421,7 +421,7 @@ def test_host_with_an_expired_session_goes_on_only_if_nobody_has_changed_its_fil
         lost_mapping.close()
         with expect_errno(errno.EIO):
             lost_file.close()
-        assert (local / "lost-shm").read_bytes() == b"old remote"
+        assert (local / "lost-shm").read_bytes() == b"o" * PAGE + b" remote"
         assert not try_append(remote / "kept-shm", b"x")
         kept_mapping.flush()
-        assert (remote / "kept-shm").read_bytes() == b"own"
+        assert (remote / "kept-shm").read_bytes() == b"s" * PAGE

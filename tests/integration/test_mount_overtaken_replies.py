@@ -4,9 +4,9 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import signal
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,8 +14,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import requires_root
-from page_cache_support import (LIBC, MS_SYNC, PAGE, USER_ID, act_as_user, create_unreadable_buffer, map_beyond_end,
-                                store_and_flush)
+from page_cache_support import LIBC, PAGE, USER_ID, act_as_user, create_unreadable_buffer, map_beyond_end
 from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE, STATX_SIZE_OFFSET = 0x1000, 0x4000, 0x200, 40
@@ -61,16 +60,13 @@ def test_sendfile_has_an_append_that_overtakes_a_truncation(clients):
         wait_until(lambda: os.sendfile(sink.fileno(), local.fileno(), 0, PAGE) == 1100, "sendfile has the append")
 
 
-@pytest.mark.parametrize("has_dirty_page", [False, True], ids=["clean", "dirty"])
-def test_mapped_store_to_an_append_that_overtakes_a_truncation_is_saved(clients, has_dirty_page):
-    with open(clients[0].path / "file", "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping:
-        if has_dirty_page:
-            mapping[200:205] = b"stale"
+def test_mapping_has_an_append_that_overtakes_a_truncation_after_a_lock(clients):
+    with open(clients[0].path / "file", "r+b", 0) as local, map_beyond_end(local, PAGE, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[200] == b"a"
         append_during_truncation(clients, local)
         fcntl.flock(local, fcntl.LOCK_EX)
-        mapping[500:505] = b"store"
-        assert LIBC.msync(mapping, ctypes.c_size_t(PAGE), MS_SYNC) == 0
-    assert (clients[1].path / "file").read_bytes() == b"a" * 100 + b"b" * 400 + b"store" + b"b" * 595
+        assert read_cached_size(local) == 1100
+        assert mapping[:] == (b"a" * 100 + b"b" * 1000).ljust(PAGE, b"\0")
 
 
 def can_user_change_mode(file):
@@ -138,48 +134,3 @@ def test_kernel_has_a_truncation_that_overtakes_an_extension(clients, extend_fil
             wait_until(lambda: os.fstat(remote.fileno()).st_size == 4000, "the extension has committed")
             remote.truncate(100)
         wait_until(lambda: read_cached_size(local) == 100, "the kernel has the size of the truncation", 10)
-
-
-def is_store_after_overtaken_truncation_saved(clients):
-    (clients[0].path / "file").write_bytes(b"a" * 3000)
-    with open(clients[0].path / "file", "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping, \
-            open(clients[1].path / "file", "ab", 0) as remote:
-        def truncate_and_store():
-            local.truncate(100)
-            # On a starved machine, the append may come too late.
-            if not has_appended.is_set():
-                has_appended.wait()
-                os.fstat(local.fileno())
-            store_and_flush(mapping)
-
-        has_appended = threading.Event()
-        os.utime(remote.fileno())  # A lease on a quiet file would delay the truncation's commit instead of its reply.
-        mapping[200:205] = b"stale"
-        with delay_reply(clients[2], truncate_and_store), ThreadPoolExecutor(1) as executor:
-            try:
-                wait_until(lambda: os.fstat(remote.fileno()).st_size == 100, "the truncation has committed")
-                executor.submit(remote.write, b"b" * 1000)
-                wait_until(lambda: os.fstat(remote.fileno()).st_size == 1100, "the append has committed")
-                time.sleep(0.3)  # For the revocation to reach the local host.
-            finally:
-                has_appended.set()
-    return (clients[1].path / "file").read_bytes() == b"a" * 100 + b"b" * 400 + b"store" + b"b" * 595
-
-
-def is_store_to_polled_append_saved(clients):
-    (clients[0].path / "file").write_bytes(b"a" * 3000)
-    with open(clients[0].path / "file", "r+b", 0) as local, map_beyond_end(local, PAGE) as mapping, \
-            open(clients[1].path / "file", "ab", 0) as remote, ThreadPoolExecutor(1) as executor:
-        remote.truncate(100)
-        assert mapping[500] == b"\0"
-        append = executor.submit(remote.write, b"b" * 1000)
-        while not append.done() and mapping[500] != b"b":
-            pass
-        store_and_flush(mapping)
-    return (clients[1].path / "file").read_bytes()[500:505] == b"store"
-
-
-@pytest.mark.parametrize("is_store_saved", [is_store_after_overtaken_truncation_saved, is_store_to_polled_append_saved],
-                         ids=["overtakes_a_truncation", "only_the_mapping"])
-def test_unlocked_store_to_an_append_is_saved(clients, is_store_saved):
-    assert is_store_saved(clients)

@@ -13,8 +13,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, expect_errno, run, start_python
-from page_cache_support import (INTERFERENCE_SCRIPT, PAGE, RWF_NOAPPEND, append_bytes, count_resident_pages,
-                                read_with_sendfile)
+from page_cache_support import INTERFERENCE_SCRIPT, PAGE, RWF_NOAPPEND, append_bytes, read_with_sendfile
 
 # Prints the number of copies that had a zero byte, and the number of distinct sizes that it saw.
 COPIER_SCRIPT = """
@@ -149,7 +148,7 @@ def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copie
                               copier_count) == 0
 
 
-@pytest.mark.parametrize("method", ["link", "chmod", "copy", "write_only_copy", "truncate", "fault"])
+@pytest.mark.parametrize("method", ["link", "chmod", "copy", "truncate", "fault"])
 def test_copies_of_a_rewritten_file_have_no_zeros_beside_other_local_calls(mounts, method):
     (mounts[1] / "file").write_bytes(b"x")
     with start_python(INTERFERENCE_SCRIPT, mounts[0] / "file", method) as process:
@@ -235,55 +234,12 @@ def test_copy_at_the_end_follows_an_append_by_another_host(mounts, mode):
     assert (mounts[0] / "copy").read_bytes() == b"a" * 100 + b"b" * 50
 
 
-def test_mapping_of_a_writable_descriptor_follows_another_host_and_keeps_its_own_change(mounts):
-    (mounts[0] / "file").write_bytes(b"old old")
-    with open(mounts[1] / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        mapping[:3] = b"own"
-        with open(mounts[0] / "file", "r+b", buffering=0) as other:
-            os.pwrite(other.fileno(), b"new", 4)
-        wait_until(lambda: mapping[:] == b"own new", "the mapping has both changes", 20)
-
-
 def test_sendfile_follows_a_truncation_by_another_host(mounts):
     for old_size in (200, 10 * PAGE):
         (mounts[1] / "file").write_bytes(b"x" * old_size)
         with open(mounts[0] / "file", "rb", 0) as file:
             os.truncate(mounts[1] / "file", 100)
             assert read_with_sendfile(file) == b"x" * 100
-
-
-def test_mapping_follows_another_host_without_any_call(mounts):
-    (mounts[1] / "file").write_bytes(b"old")
-    with open(mounts[0] / "file", "rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
-        assert mapping[:] == b"old"
-        with open(mounts[1] / "file", "r+b") as other_file:
-            other_file.write(b"new")
-        wait_until(lambda: mapping[:] == b"new", "the mapping shows the new content")
-
-
-def test_open_keeps_mapped_pages_only_if_the_file_is_unchanged(mounts):
-    path = mounts[0] / "file"
-    path.write_bytes(b"x" * MIB)
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
-        assert mapping[:] == b"x" * MIB
-        for mode in ("rb", "r+b"):
-            open(path, mode).close()
-            assert count_resident_pages(mapping) == MIB // PAGE
-        status = path.stat()
-        with open(mounts[1] / "file", "r+b", 0) as other_file:
-            other_file.write(b"y")
-            os.utime(other_file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
-        open(path, "rb").close()
-        assert mapping[:2] == b"yx"
-
-
-def test_dirty_pages_of_a_mapping_are_no_hole(mounts):
-    with open(mounts[0] / "file", "w+b", 0) as file:
-        file.truncate(16 * PAGE)
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            mapping[8 * PAGE] = 1
-            assert os.fstat(file.fileno()).st_blocks > 0
-            assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 8 * PAGE
 
 
 def test_append_flag_of_one_call_overwrites_nothing(mounts):
@@ -323,13 +279,3 @@ def test_end_of_a_rotated_log_is_its_current_size(mounts):
         assert os.copy_file_range(file.fileno(), copy.fileno(), 1) == 1
         append_bytes(mounts[1] / "log", b"y" * 10)
         assert file.seek(0, os.SEEK_END) == 20
-
-
-def test_flush_of_a_mapping_keeps_an_explicit_modification_time(mounts):
-    with open(mounts[0] / "file", "w+b", 0) as file:
-        file.truncate(PAGE)
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            mapping[0] = 1
-            os.utime(file.fileno(), (10**9, 10**9))
-    assert (mounts[1] / "file").stat().st_mtime == 10**9
-    assert (mounts[1] / "file").read_bytes()[0] == 1

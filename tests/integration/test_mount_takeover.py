@@ -19,6 +19,7 @@ import pytest
 
 from harness import ROWAN_BINARY, Client, stop_process, wait_until
 from mount_support import MIB, expect_errno, start_python
+from page_cache_support import pause_nodes
 from takeover_support import CHANGING_SCRIPT, RESTARTS, is_locked
 
 SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "1"]
@@ -53,20 +54,6 @@ def test_open_files_and_locks_stay(shots_cluster, restart):
     wait_until(lambda: shots_cluster.try_json("volume", "unfinished", "shots") == [], "closing has finished the file")
 
 
-@RESTARTS
-def test_dirty_mapping_stores_only_its_own_changes(shots_cluster, restart):
-    client, other = (shots_cluster.mount("shots") for _ in range(2))
-    (other.path / "table").write_bytes(bytes(8192))
-    with open(client.path / "table", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        mapping[0:1] = b"a"
-        restart(client)
-        with open(other.path / "table", "r+b") as other_file:
-            os.pwrite(other_file.fileno(), b"b", 1)
-        mapping[2:3] = b"c"
-        mapping.flush()
-    assert (other.path / "table").read_bytes() == b"abc" + bytes(8189)
-
-
 # An old kernel splits the largest appends.
 @pytest.mark.parametrize("restart_count, repeat_counts", [(40, [1, 1, 1, 1000, 600_000]),
                                                           pytest.param(4, [1, 600_000], marks=pytest.mark.old_kernel)])
@@ -88,25 +75,20 @@ def test_changes_apply_once_across_restarts(create_cluster, fuse, restart_count,
     wait_until(lambda: cluster.try_json("volume", "unfinished", "shots") == [], "all files are finished")
 
 
-@RESTARTS
-def test_buffered_append_that_commits_before_its_reply_applies_once(shots_cluster, restart):
-    # The page fault waits for the other host's mapping, the open for that page, and the append's reply for the open.
+def test_buffered_append_that_commits_before_its_reply_applies_once(shots_cluster):
+    # A page fault waits for the stores, the open for that page, and the append's reply for the open.
     script = """
-import fcntl, mmap, os, sys, threading, time
+import mmap, os, sys, threading, time
 log = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
-fcntl.lockf(log, fcntl.LOCK_SH)
-print("locked", flush=True)
-input()
+mapping = mmap.mmap(log, 0, mmap.MAP_PRIVATE)
 for _ in range(2):
-    os.write(log, bytes(4096))
-    time.sleep(0.1)
-private_mapping = mmap.mmap(log, 0, mmap.MAP_PRIVATE)
-assert private_mapping[0] == 0
-mapping = mmap.mmap(log, 0)
-os.write(log, bytes(4096))
+    os.write(log, b"x")
 os.fsync(log)
+print("mapped", flush=True)
+input()
+os.write(log, b"x")
 if os.fork() == 0:
-    os._exit(mapping[0])
+    os._exit(mapping[len(mapping) // 2])
 time.sleep(0.3)
 threading.Thread(target=os.open, args=(sys.argv[1], os.O_RDONLY)).start()
 time.sleep(0.3)
@@ -114,20 +96,22 @@ print("calling", flush=True)
 os.write(log, b"once")
 os.wait()
 """
-    client, other = shots_cluster.mount("shots", "--write-back"), shots_cluster.mount("shots")
-    (other.path / "log").write_bytes(bytes(4096))
+    client = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0")
+    other_path, size = shots_cluster.mount("shots", "--gateway", "gateway-1").path / "log", 8 * MIB + 1000
+    other_path.write_bytes(bytes(size))
     appender = start_python(script, client.path / "log")
-    assert appender.stdout.readline() == "locked\n"
-    with open(other.path / "log", "r+b") as file:
-        fcntl.lockf(file, fcntl.LOCK_SH)
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            assert mapping[0] == 0
-            print(file=appender.stdin, flush=True)
-            wait_until_blocked(appender)
-            wait_until(lambda: os.pread(file.fileno(), 4, 4 * 4096) == b"once", "the append has committed")
-            restart(client)
+    assert appender.stdout.readline() == "mapped\n"
+    with ThreadPoolExecutor(1) as executor, pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
+        print(file=appender.stdin, flush=True)
+        wait_until_blocked(appender)
+        executor.submit(other_path.stat)
+        time.sleep(1)  # That recalls the write lease, so the mount sends the append.
+        os.kill(client.get_pid(), signal.SIGSTOP)
+    wait_until(lambda: other_path.read_bytes()[size:] == b"xxxonce", "the append has committed", 20)
+    assert appender.poll() is None
+    client.kill_server()
     assert appender.wait(60) == 0
-    assert (other.path / "log").read_bytes()[4 * 4096:] == b"once"
+    assert other_path.read_bytes()[size:] == b"xxxonce"
 
 
 def test_kill_during_the_copy_of_a_large_write_does_not_fail_it(shots_cluster):
@@ -308,7 +292,7 @@ def test_refused_takeover_leaves_the_mount_serving(shots_cluster):
         fcntl.flock(file, fcntl.LOCK_EX)
         for arguments, message in ((["other"], "already serves"), (["shots", "--read-only"], "--read-only"),
                                    (["shots", "--gateway", "absent"], "absent"),
-                                   (["shots", "--mapping-memory", "1K"], "--mapping-memory")):
+                                   (["shots", "--mappable-files", "a/b"], "--mappable-files")):
             result = shots_cluster.run("mount", *arguments, client.path, "--state-directory", client.state_directory,
                                        check=False)
             assert result.returncode == 1 and message in result.stderr

@@ -10,19 +10,17 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from mount_support import requires_root, start_python, try_lock
+from mount_support import MIB, requires_root, start_python, try_lock
+from page_cache_support import pause_nodes
 
-# After a line of input, it makes the mount write the dirty pages from within a notification.
-DIRTY_UNLOCKER = """
-import fcntl, mmap, os, sys
-descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
-os.ftruncate(descriptor, 64 * 4096)
-fcntl.flock(descriptor, fcntl.LOCK_EX)
-mapping = mmap.mmap(descriptor, 0)
-mapping[:] = b"x" * len(mapping)
+# After a line of input, it loads the byte at the offset argv[2].
+PAGE_READER = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+mapping.madvise(mmap.MADV_RANDOM)
 print(flush=True)
 input()
-fcntl.flock(descriptor, fcntl.LOCK_UN)
+mapping[int(sys.argv[2])]
 """
 LOCK_HOLDER = """
 import fcntl, sys
@@ -49,6 +47,10 @@ def list_wait_channels(pid):
     command = ["ps", "-L", "-o", "stat=,wchan:40=", "-p", str(pid)]
     lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
     return [line for line in lines if not line.startswith("Z")]
+
+
+def is_waiting_for_page(pid):
+    return any(name in line for line in list_wait_channels(pid) for name in ("folio", "request_wait_answer"))
 
 
 def find_watchdogs(supervisor_pid):
@@ -81,27 +83,40 @@ def assert_holder_is_intact(holder, other_path):
 
 @requires_root
 @pytest.mark.parametrize(("signal_number", "includes_watchdog"), [
-    (signal.SIGTERM, True), (signal.SIGKILL, False),
-    pytest.param(signal.SIGKILL, True, marks=pytest.mark.xfail(
-        reason="connector-11: nothing ends the connection after SIGKILL of all processes", raises=AssertionError))])
-def test_mount_ends_while_notification_writes_dirty_pages(cluster, tmp_path, signal_number, includes_watchdog):
+    (signal.SIGTERM, True), pytest.param(signal.SIGKILL, False, marks=pytest.mark.old_kernel), (signal.SIGKILL, True)])
+def test_mount_ends_while_a_notification_waits_for_a_page(cluster, tmp_path, signal_number, includes_watchdog):
+    """Unless the kernel makes that wait killable, SIGKILL for all three processes takes a forced unmount."""
+    remote_path = cluster.mount("shots").path / "file"
+    (tmp_path / "content").write_bytes(os.urandom(16 * MIB))
+    cluster.run("import", tmp_path / "content", "shots:file")
     mount = cluster.mount("shots")
     server_pid, supervisor_pid = mount.get_pid(), mount.find_supervisor_pid()
     # Only a forced unmount could end the processes after a failure.
     subprocess.run(["mount", "--bind", mount.path, tmp_path], check=True)
     try:
-        unlocker = start_python(DIRTY_UNLOCKER, mount.path / "index")
-        unlocker.stdout.readline()
-        cluster.pause_node("gateway-0")
-        unlocker.stdin.write("\n")
-        wait_until(lambda: any(line.startswith("D") and ("fuse" in line or "folio" in line)
-                               for line in list_wait_channels(server_pid)), "a notification waits for a page")
-        for pid in [*(find_watchdogs(supervisor_pid) if includes_watchdog else []), supervisor_pid, server_pid]:
-            os.kill(pid, signal_number)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            unlocker.wait(timeout=15)
-        assert unlocker.poll() is not None
-        cluster.resume_node("gateway-0")
+        readers = [start_python(PAGE_READER, mount.path / "file", offset * MIB) for offset in (6, 12)]
+        assert all(reader.stdout.readline() for reader in readers)
+
+        def start_page_fault(reader):
+            reader.stdin.write("\n")
+            wait_until(lambda: is_waiting_for_page(reader.pid), "a fault waits for its page")
+
+        with pause_nodes(cluster, cluster.list_nodes("store")):
+            start_page_fault(readers[0])
+            os.utime(remote_path)
+            wait_until(lambda: is_waiting_for_page(server_pid), "a notification waits for that page")
+            if signal_number == signal.SIGKILL:
+                # The kernel ends the requests that the server has read, but this one stays queued.
+                os.kill(server_pid, signal.SIGSTOP)
+                start_page_fault(readers[1])
+            else:
+                readers[1].kill()
+            for pid in [*(find_watchdogs(supervisor_pid) if includes_watchdog else []), supervisor_pid, server_pid]:
+                os.kill(pid, signal_number)
+            if includes_watchdog and signal_number == signal.SIGKILL:
+                subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", tmp_path], check=True)
+            for reader in readers:
+                reader.wait(timeout=30)
         wait_until(lambda: not list_wait_channels(server_pid) and not list_wait_channels(supervisor_pid),
                    "all threads of the mount have exited")
     finally:

@@ -1,4 +1,4 @@
-"""Default mounts work on Debian 12's own kernel, which splits calls and cannot map a live file with MAP_SHARED."""
+"""Default mounts work on Debian 12's own kernel, which splits calls."""
 
 import errno
 import json
@@ -64,13 +64,11 @@ def test_render_wave_is_verified(create_cluster, fuse):
         assert mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)[:100] == file.read(100)
     (hosts[0].path / "file").write_text("content")
     # The same command again takes the mount over.
-    has_warned = "MAP_SHARED" in cluster.run(*hosts[0].arguments, "--state-directory", hosts[0].state_directory).stderr
+    hosts[0].start()
     with open(hosts[0].path / "file", "rb") as file:
         assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == b"content"
-        try:
-            assert mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)[:] == b"content" and not has_warned
-        except OSError as error:
-            assert error.errno == errno.ENODEV and has_warned
+        with expect_errno(errno.ENODEV):
+            mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)
 
 
 @requires_root

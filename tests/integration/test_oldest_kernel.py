@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 
 from harness import ROWAN_BINARY, run_rowan
+from mapping_support import (NUMPY_READER_SCRIPT, NUMPY_SUM_LINE, NUMPY_WRITER_SCRIPT, check_lmdb, check_sqlite,
+                             run_python)
 from mount_support import MIB, requires_root, run, run_concurrently
 
 pytestmark = requires_root
@@ -79,6 +81,14 @@ def test_execve_does_not_wait_for_its_own_lock(old_cluster, tmp_path, options):
     mount.start()
     run_concurrently(*[lambda: run(program)] * 80)
     assert (tmp_path / "blocked_reads").read_text() == ""
+
+
+def test_programs_with_shared_mappings_work(old_cluster):
+    local, remote = (old_cluster.mount("shots", "--mappable-files", "*-shm,*.mdb,*.npy").path for _ in range(2))
+    check_sqlite(local, remote)
+    check_lmdb(local, remote, uses_writable_map=True)
+    run_python(NUMPY_WRITER_SCRIPT, local / "points.npy")
+    assert run_python(NUMPY_READER_SCRIPT, remote / "points.npy") == NUMPY_SUM_LINE
 
 
 def test_import_export_and_shutdown(old_cluster, tmp_path):

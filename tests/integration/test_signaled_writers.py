@@ -166,7 +166,7 @@ def test_synced_writes_and_later_changes_of_any_kind_leave_no_mark(assets_cluste
     for name, script in {
         "o-sync": f"os.close(descriptor); descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC); "
                   f"{write} terminate()",
-        "mapped": f"{write} mapping = mmap.mmap(descriptor, 4); terminate(); mapping[:] = b'full'; mapping.close()",
+        "map-shm": f"{write} mapping = mmap.mmap(descriptor, 4); terminate(); mapping[:] = b'full'; mapping.close()",
         "truncated": f"{write} terminate(); os.ftruncate(descriptor, 100)",
         "child": f"{write} terminate(); import subprocess; subprocess.run(['echo', 'rest'], stdout=descriptor)",
     }.items():
@@ -269,7 +269,7 @@ def test_closes_of_a_signaled_writer_do_not_stall_page_faults(assets_cluster):
     writer = start_python("""import mmap, os, resource, signal, sys, time
 resource.setrlimit(resource.RLIMIT_NOFILE, (2048, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
 signal.signal(signal.SIGTERM, lambda *_: 0); os.chdir(sys.argv[1])
-mapping = mmap.mmap(os.open("texture", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+mapping = mmap.mmap(os.open("texture", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
 descriptors = [os.open(str(index), os.O_WRONLY | os.O_CREAT) for index in range(1100)]
 signal.raise_signal(signal.SIGTERM)
 close_time = time.monotonic()
@@ -299,9 +299,9 @@ print(flush=True); input(); sys.exit(1)""", mount.path)
 def test_killed_opener_marks_a_file_unless_it_has_only_a_read_only_descriptor(assets_cluster):
     root = assets_cluster.mount("assets").path
     change = "import mmap; mapping = mmap.mmap(3, 0); mapping[0] = 65; mapping.flush()"
-    for name in ("mapped", "followed"):
+    for name in ("mapped-shm", "followed"):
         (root / name).write_text("old")
-    subprocess.run(["bash", "-c", f'exec 3<>$0; {sys.executable} -c "{change}"; kill -KILL $$', root / "mapped"],
+    subprocess.run(["bash", "-c", f'exec 3<>$0; {sys.executable} -c "{change}"; kill -KILL $$', root / "mapped-shm"],
                    timeout=60)
     script = "exec 3>>$0 5<&0; (echo first >&3; echo; read <&5; echo second >&3) & exec 3>&- 4<$0; echo; wait"
     with subprocess.Popen(["bash", "-c", script, root / "followed"], stdin=subprocess.PIPE,
@@ -311,4 +311,4 @@ def test_killed_opener_marks_a_file_unless_it_has_only_a_read_only_descriptor(as
         launcher.wait()
         launcher.communicate(b"\n", timeout=60)
     assert (root / "followed").read_text() == "oldfirst\nsecond\n"
-    check_causes(assets_cluster, {"/mapped": "writer-killed"})
+    check_causes(assets_cluster, {"/mapped-shm": "writer-killed"})

@@ -18,7 +18,7 @@ WRITER_SCRIPTS = {
     "duplicate": "os.write(descriptor, b'NEW'); os.close(os.dup(descriptor))",
     "thread": """thread = threading.Thread(target=os.write, args=(descriptor, b'NEW')); thread.start(); thread.join()
 threading.Thread(target=time.sleep, args=(600,)).start()""",
-    "mapping": """libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+    "map-shm": """libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
 address = libc.mmap(None, 6, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
 os.close(descriptor); ctypes.memmove(address, b'NEW', 3)""",
 }
@@ -61,11 +61,11 @@ def test_files_of_killed_writers_are_not_released(assets_cluster, options):
 
     (root / "write").write_bytes(b"whole")
     (root / "thread").unlink()
-    os.link(root / "mapping", root / "newer link")
-    refusal = assets_cluster.run("volume", "unfinished", "assets", "--accept", "mapping", "--accept", "absent",
+    os.link(root / "map-shm", root / "newer link")
+    refusal = assets_cluster.run("volume", "unfinished", "assets", "--accept", "map-shm", "--accept", "absent",
                                  check=False)
     assert refusal.returncode == 1 and "absent" in refusal.stderr
-    assets_cluster.run("volume", "unfinished", "assets", "--accept", "mapping", "--accept", "/duplicate")
+    assets_cluster.run("volume", "unfinished", "assets", "--accept", "map-shm", "--accept", "/duplicate")
     assets_cluster.run("release", "publish", "assets")
     released = assets_cluster.mount_release("assets").path / "current/assets"
     assert [(released / name).read_bytes() for name in ("write", "duplicate")] == [b"whole", b"NEWold"]

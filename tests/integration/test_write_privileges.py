@@ -1,6 +1,5 @@
 """A change of a file's data removes its privileges, whenever and wherever they were set."""
 
-import mmap
 import os
 import stat
 import subprocess
@@ -37,15 +36,10 @@ def test_change_removes_privileges_that_another_host_set_after_the_open(shots_cl
                 assert stat.S_IMODE((other / name).stat().st_mode) == (0o666 if user_id else 0o2666), name
 
 
-def test_capability_outlasts_earlier_mapped_stores_and_an_import(shots_cluster, mounts):
-    with open(mounts[0] / "linked", "w+b") as file:
-        file.truncate(4096)
-        with mmap.mmap(file.fileno(), 4096) as mapping:
-            mapping[:3] = b"new"
-            os.setxattr(file.fileno(), CAPABILITY_NAME, CAPABILITY)
+def test_capability_outlasts_an_import(shots_cluster, mounts):
     source = shots_cluster.root / "sparse"
     source.write_bytes(b"data")
     os.truncate(source, 8 << 20)
     os.setxattr(source, CAPABILITY_NAME, CAPABILITY)
     shots_cluster.run("import", source, "shots:sparse")
-    assert [os.getxattr(mounts[1] / name, CAPABILITY_NAME) for name in ("linked", "sparse")] == [CAPABILITY] * 2
+    assert os.getxattr(mounts[1] / "sparse", CAPABILITY_NAME) == CAPABILITY

@@ -51,7 +51,7 @@ def use_old_pidfds(cluster, tmp_path, *compiler_options):
 
 def kill_mapper_without_dirty_pages(mount, signal_number=signal.SIGKILL):
     writer = start_python(PRELUDE + MAPPING_SCRIPT + "libc.msync(address, 8192, 4); print(flush=True); input()",
-                          mount.path / "texture")
+                          mount.path / "texture-shm")
     assert writer.stdout.readline()
     # The writer is reaped before the mount reads the RELEASE.
     mount_process_id = mount.get_pid()

@@ -12,6 +12,8 @@ namespace rowan::volume {
 namespace {
 
 constexpr uint64_t kMaxLockRecords = 1 << 24;
+// Of one file. The records of hosts that never return would otherwise accumulate.
+constexpr size_t kMaxExpiredReaderCount = 4096;
 
 // The second ids of the keys that start with `prefix`.
 std::vector<uint64_t> ListLockIds(LiveVolume& volume, const Key& prefix, size_t max_count = SIZE_MAX) {
@@ -80,6 +82,16 @@ Status MakeCacheConflictError(LiveVolume& volume, InodeId inode, const InodeLock
                    inode);
 }
 
+// For a new lock of `type`. A host that has only mapped the file for reading need not lose it to another reader.
+void EndExpiredLocks(LiveVolume& volume, InodeId inode, const InodeLocks& locks, LockType type) {
+  const bool keeps_readers = type != LockType::kExclusiveCache && type != LockType::kMapping &&
+                             locks.by_expired_session.size() <= kMaxExpiredReaderCount;
+  for (const auto& [session, expired_locks] : locks.by_expired_session) {
+    const bool is_reader = expired_locks.size() == 1 && expired_locks.front().type == LockType::kSharedCache;
+    if (!keeps_readers || !is_reader) DeleteLockRecord(volume, inode, session);
+  }
+}
+
 OperationResult ReclaimLocks(const OperationContext& context, const SetLock& operation, const InodeLocks& locks) {
   const auto expired = locks.by_expired_session.find(operation.expired_session);
   if (expired == locks.by_expired_session.end() || locks.by_open_session.contains(context.session)) {
@@ -135,11 +147,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
     result->session = context.session;
     result->lease_epoch = delegation.delegation_epoch;
   }
-  if (result.ok() && lock.type != LockType::kUnlocked) {
-    for (const auto& [session, expired_locks] : locks.by_expired_session) {
-      DeleteLockRecord(volume, operation.inode, session);
-    }
-  }
+  if (result.ok() && lock.type != LockType::kUnlocked) EndExpiredLocks(volume, operation.inode, locks, lock.type);
   return result;
 }
 

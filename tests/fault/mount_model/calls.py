@@ -97,14 +97,6 @@ class Tree:
         with mmap.mmap(self._resolve(number), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
             return mapping[:]
 
-    def write_mapping(self, number, offset, data, mtime):
-        """Sets `mtime`, unless it is None, between the store and its flush."""
-        with mmap.mmap(self._resolve(number), 0) as mapping:
-            mapping[offset:offset + len(data)] = data
-            if mtime is not None:
-                self.utime(number, mtime)
-            mapping.flush()
-
     def truncate(self, target, size):
         os.truncate(self._resolve(target), size)
 

@@ -263,15 +263,7 @@ class RandomCalls:
             return
         host, number = descriptor.host, descriptor.target
         # The stat refreshes the page cache.
-        if not (size := self._model.check_call(host, "stat", number).size):
-            return
-        offset = self._random.randrange(size)
-        # The store replaces only data, because it could not report EDQUOT.
-        length = len(host.call_reference("read_file", number)[offset:offset + 6000].partition(b"\0")[0])
-        if length and self._draw_boolean():
-            data = self._testbed.draw_data(length)
-            self._model.check_call(host, "write_mapping", number, offset, data, self._draw_time())
-        else:
+        if self._model.check_call(host, "stat", number).size:
             self._model.check_call(host, "read_mapping", number)
 
     def _truncate_file(self):

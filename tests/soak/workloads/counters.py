@@ -75,7 +75,7 @@ def write_and_sync(path: Path, value: int) -> None:
 def read_mapping(path: Path) -> int:
     """Only the header, because the kernel may replace the page while it is being copied."""
     with contextlib.closing(FileDevice(path, os.O_RDONLY)) as file:
-        with mmap.mmap(file.descriptor, MAPPING_SIZE, prot=mmap.PROT_READ) as mapping:
+        with mmap.mmap(file.descriptor, MAPPING_SIZE, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
             with open(os.memfd_create("mapping"), "r+b", buffering=0) as copy:
                 try:
                     copy.write(mapping)

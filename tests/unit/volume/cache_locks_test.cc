@@ -23,8 +23,11 @@ class CacheLocksTest : public testing::Test, public TestShard {
   ErrorCode TryWrite(SessionId sender) {
     return Mutate(WriteData{.inode = file_, .payload = MakePayload(1), .closes_file = true}, sender).code();
   }
-  // Returns the successor of `expired`, which ends as at an expiry.
-  SessionId ExpireSession(SessionId expired) { return Mutate(OpenSession{"host-b", expired, true})->session; }
+  // Returns the successor of `expired`.
+  SessionId ExpireSession(SessionId expired) {
+    EXPECT_TRUE(Apply(ExpireSessions{kVolume, {expired}}).ok());
+    return OpenWriter("host-b");
+  }
   ErrorCode ReclaimLocks(SessionId expired, SessionId successor) {
     return Mutate(SetLock{.inode = file_, .expired_session = expired}, successor).code();
   }
@@ -88,6 +91,16 @@ TEST_F(CacheLocksTest, IsReclaimedOnlyIfTheFileIsUnchanged) {
   EXPECT_EQ(TryWrite(session), ErrorCode::kBusy);
   const SessionId last_successor = ExpireSession(successor);
   EXPECT_EQ(TryWrite(session), ErrorCode::kOk);
+  EXPECT_EQ(ReclaimLocks(successor, last_successor), ErrorCode::kStale);
+}
+
+TEST_F(CacheLocksTest, ExpiredReaderOutlastsOtherReadersButNoWriter) {
+  ASSERT_EQ(SetCacheLock(kSharedCache, holder_), ErrorCode::kOk);
+  const SessionId successor = ExpireSession(holder_);
+  ASSERT_EQ(SetCacheLock(kSharedCache, session), ErrorCode::kOk);
+  EXPECT_EQ(ReclaimLocks(holder_, successor), ErrorCode::kOk);
+  const SessionId last_successor = ExpireSession(successor);
+  ASSERT_EQ(SetCacheLock(kExclusiveCache, session), ErrorCode::kOk);
   EXPECT_EQ(ReclaimLocks(successor, last_successor), ErrorCode::kStale);
 }
 
