@@ -71,7 +71,7 @@ class DamagedMapTest : public ScenarioTest {
   void StopUnverifiedSite(bool is_damaged) {
     cluster_->RunFor(10s);  // For a checkpoint.
     GetHost("site-0").CutPower();
-    DeleteRecords("site-0", "maps", volume::Key('V'));
+    DeleteRecords("site-0", "maps", volume::Key(static_cast<volume::Table>('V')));
     if (is_damaged) DeleteRecords("site-0", "maps", GetChunkPrefix());
   }
 

@@ -85,6 +85,11 @@ class RoundCopier {
         // The saved position must not outlast the data that the page's holes remove.
         ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(SaveMirrorCursor{request.cursor}));
       }
+      // A server of Rowan 0.4 would skip the mark, and serve the lost ranges as zeros.
+      if (std::ranges::any_of(page.changes.inodes, &MirroredInode::lacks_records)) {
+        ROWAN_CO_RETURN_IF_ERROR(
+            CheckFeatureVersion(writer_.feature_version(), kFeatureVersion5, "a mirror of a map that lacks records"));
+      }
       if (const size_t change_count = page.changes.CountChanges(); change_count > 0) {
         co_await link_.rate_limiter.Acquire(EncodeToString(page.changes).size());
         ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number_, std::move(page.changes)}));

@@ -197,7 +197,7 @@ Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMo
       const Observations observations,
       co_await ObserveNodes(replica, monitor, request.checks_nodes, request.checks_nodes || request.checks_volumes));
   ClusterStatus status = SummarizeObservations(replica, monitor, observations);
-  // The commands of version 0.3 end the drain of a store by this count alone.
+  // A draining store counts the groups that still depend on it, so that 0 means that it may be removed.
   const NodeDependencies dependencies(status, observations.ListDownNodes(replica.state().topology));
   for (NodeStatus& node : status.nodes) {
     if (node.info.kind == NodeKind::kStore && node.info.state == NodeState::kDraining &&

@@ -190,12 +190,6 @@ bool DeviceConnection::IsRefreshThread(pid_t thread_id) const {
   return refresh_count_ > 0 && tgkill(getpid(), thread_id, 0) == 0;
 }
 
-Task<> DeviceConnection::DropUnusedEntries() {
-  co_await is_attached_.Get();
-  co_await runtime_.RunBlocking(
-      [probe = MakeProbe(FUSE_ROOT_ID)] { RunWithPrivateDescriptors(-1, [&] { probe.ReconfigureFileSystem(); }); });
-}
-
 Task<> DeviceConnection::LookUpPath(std::string path) {
   return runtime_.RunBlocking([full_path = fmt::format("{}/{}", options().mount_point, path)] {
     RunWithPrivateDescriptors(-1, [&] { access(full_path.c_str(), F_OK); });

@@ -21,8 +21,6 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   // first handler.
   Task<Status> Serve(MountedFileSystem& file_system, std::function<void()> on_ready = [] {});
   Task<> InvalidateEntry(uint64_t directory, std::string name);
-  // Makes the kernel forget every name that is not in use, also the absent ones. It needs CAP_SYS_ADMIN.
-  Task<> DropUnusedEntries();
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
 

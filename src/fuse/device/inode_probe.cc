@@ -85,11 +85,4 @@ std::optional<InodeStatus> InodeProbe::Refresh(std::string link) const {
   return status;
 }
 
-void InodeProbe::ReconfigureFileSystem() const {
-  if (FindDeviceNumber(mount_point) != device_number) return;
-  const long context = syscall(SYS_fspick, AT_FDCWD, mount_point.c_str(), 0);
-  syscall(SYS_fsconfig, context, FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
-  syscall(SYS_close, context);
-}
-
 }  // namespace rowan

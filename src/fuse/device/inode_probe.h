@@ -33,9 +33,6 @@ struct InodeProbe {
   // empty `link`, that needs CAP_DAC_READ_SEARCH, or a process of this user that has it open.
   // It waits for the mount's replies and changes the thread's working directory: use RunWithPrivateDescriptors.
   std::optional<InodeStatus> Refresh(std::string link) const;
-  // Remounts without a change of options, which drops the unused names. Unlike an invalidation, it leaves those that
-  // are in use attached. It also needs RunWithPrivateDescriptors.
-  void ReconfigureFileSystem() const;
 
   std::string mount_point;
   dev_t device_number = 0;

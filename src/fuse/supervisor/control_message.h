@@ -13,7 +13,7 @@ struct MountDescription {
   uint64_t device_number = 0;
 
   static constexpr size_t kBaseFieldCount = 4;
-  std::string client_name;  // As in SupervisorOptions. Release 0.3 leaves it empty.
+  std::string client_name;  // As in SupervisorOptions. Rowan 0.3 leaves it empty, and is refused.
 };
 
 // Different builds exchange it, so fields and types are only appended.

@@ -40,6 +40,9 @@ struct MirroredInode {
   uint64_t entry_count = 0;
   std::map<std::string, std::string, std::less<>> xattrs;
   std::optional<UnfinishedFile> mark;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  bool lacks_records = false;  // See volume/map/incomplete_inodes.h. Feature version 5.
 };
 
 struct MirroredEntry {

@@ -140,6 +140,7 @@ class PageBuilder {
       copy.xattrs = xattrs->values;
       page_bytes_ += xattrs->EstimateHeapBytes();
     }
+    copy.lacks_records = inode->lacks_records;
     // The failure of this read tells the copier that the file lacks its data.
     if (inode->lacks_data) return AddRange(page_.data_ranges, id, {0, 1});
     for (const ByteRange& range : ListUncertainRanges(*inode)) {

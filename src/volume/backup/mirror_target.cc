@@ -68,16 +68,19 @@ void ApplyInode(const OperationContext& context, const MirroredInode& source) {
   const Attributes previous = std::exchange(inode->attributes, source.attributes);
   inode->attributes.allocated_bytes = previous.allocated_bytes;
   inode->attributes.content_version = previous.content_version;
-  inode->attributes.has_xattrs = !source.xattrs.empty();
+  // If the source has lost its record, the mirror keeps its own.
+  const bool lacks_xattrs = source.lacks_records && source.attributes.has_xattrs && source.xattrs.empty();
+  inode->attributes.has_xattrs = lacks_xattrs || !source.xattrs.empty();
   inode->attributes.write_lease_holder = SessionId();
   inode->parent = source.parent;
   inode->name = source.name;
   inode->symlink_target = source.symlink_target;
   inode->entry_count = source.entry_count;
   inode->lacks_data = false;  // UpdateLostFiles sets it again.
+  inode->lacks_records = source.lacks_records;
   ReplaceMarks(volume, inode.value, source.mark);
   volume.SaveInode(inode);
-  if (previous.has_xattrs || !source.xattrs.empty()) {
+  if (!lacks_xattrs && (previous.has_xattrs || !source.xattrs.empty())) {
     Cached<Xattrs>& xattrs = volume.map.Load<Xattrs>(id);
     xattrs->values = source.xattrs;
     source.xattrs.empty() ? volume.map.Delete(xattrs) : volume.map.Save(xattrs);

@@ -30,6 +30,7 @@ void MarkIncompleteInodes(LiveVolume& volume, std::span<const InodeId> inodes) {
     if (Cached<Inode>& live = volume.map.Load<Inode>(id); live.exists() && !live->lacks_records) {
       std::optional<std::string> old_value = volume.map.CopyIfCovered(live);
       live->lacks_records = true;
+      live->map_version = volume.header.version;  // A difference omits a record that equals its replaced version.
       volume.map.Save(live, std::move(old_value));
     }
     MarkReplacedVersions(volume, id);

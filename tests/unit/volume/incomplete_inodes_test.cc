@@ -102,5 +102,25 @@ TEST_P(IncompleteDirectoryTest, ListsTheRemainingNamesAndThenFails) {
 
 INSTANTIATE_TEST_SUITE_P(LostRecords, IncompleteDirectoryTest, testing::Bool());
 
+TEST_F(IncompleteInodesTest, MirrorThatHasCopiedALostChunkAsAHoleLearnsTheMark) {
+  LoseRecord({RecordKind::kChunk, file_, 1});
+  UpdateMirror("unmarked");
+  ASSERT_EQ(ReadRange(mirror_.shard.GetView(), file_, kLostRange), ErrorCode::kOk) << "it passes for a hole";
+  MarkInodes();
+  UpdateMirror("marked");
+  EXPECT_EQ(ReadRange(mirror_.shard.GetView(), file_, kLostRange), ErrorCode::kIoError);
+  EXPECT_EQ(ReadRange(mirror_.shard.GetView(), file_, kKeptRange), ErrorCode::kOk);
+}
+
+TEST_F(IncompleteInodesTest, MirrorKeepsWhatItCopiedBeforeTheLoss) {
+  UpdateMirror("whole");
+  LoseRecord({RecordKind::kChunk, file_, 1});
+  LoseRecord({RecordKind::kXattrs, file_});
+  MarkInodes();
+  UpdateMirror("marked");
+  EXPECT_EQ(ReadRange(mirror_.shard.GetView(), file_, kLostRange), ErrorCode::kOk);
+  EXPECT_EQ(mirror_.shard.RunQuery(GetXattrQuery{file_, "user.color"}).code(), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace rowan::volume
