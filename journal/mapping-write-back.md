@@ -1,5 +1,7 @@
 # Write-back of shared mappings
 
+This is the design of 0.2 to 0.4. [Shared mappings](shared-mappings.md) has replaced it.
+
 The kernel writes back whole pages. Two hosts that changed different bytes of one page without a lock lost one host's
 bytes, and a write-back undid another host's `write`. `test_mount_mappings.py` reproduced both on two mounts.
 

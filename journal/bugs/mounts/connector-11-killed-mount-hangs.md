@@ -13,3 +13,11 @@ Test: `test_mount_ends_while_notification_writes_dirty_pages`.
 In Linux 6.12, a notification that drops a dirty page waits uninterruptibly for its WRITE (`fs/fuse/file.c:2559`). Its `write` holds the device open, and
 the kernel aborts a connection only at the release of its last device (`fs/fuse/dev.c:2373`). Saving the pages first only narrows that: a store can
 dirty one again.
+
+**In 0.5** the mount drops no dirty page unless it has lost a cache lock. What remains is a notification that waits for a page whose READ
+is still queued. So the watchdog stays. The test is now `test_mount_ends_while_a_notification_waits_for_a_page`.
+
+The old strict expected failure passed by chance. The first guess was that background write-back had cleaned the pages, but `cachestat` showed 63
+of 64 still dirty in runs that passed. The notification's stack on Linux 7.3 has `invalidate_inode_pages2_range_killable`: that kernel can end the
+wait at SIGKILL, and then aborts the connection. On a loaded machine the old test passed in every run that reached its kill. Why it had mostly hung on an idle one was not
+traced. So the outcome depends on the kernel, and the test now checks only the remedy. Its case for the watchdog also runs on Linux 6.1.

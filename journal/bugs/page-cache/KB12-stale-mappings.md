@@ -43,3 +43,6 @@ Its expected failure is `test_store_to_an_append_that_a_cached_page_lacks_is_sav
 
 Tests: `test_mapping_has_a_write_that_has_returned_on_another_host` and `test_mapping_follows_another_host_beside_a_local_writer`
 in `test_mount_kernel_state.py`.
+
+**In 0.5** no page of such a file is dirty, so no store is lost and no update waits for a write-back. What remains is a limit in
+`docs/guarantees.md`.

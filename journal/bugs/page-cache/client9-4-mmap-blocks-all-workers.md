@@ -16,3 +16,5 @@
 - **Test:** `test_long_mmap_fails_no_read_of_its_process_and_stalls_no_other`, with and without the query. It has no truncation, because
   a failure would then hang the machine's `ps`; it shows that a worker stays free.
   Also `test_read_into_a_mapping_is_saved_beside_a_long_mmap`. The fix of read10-3 has since narrowed that EINTR, and has its expected failure.
+
+**Closed in 0.5.** Direct handles refuse `MAP_SHARED`, so this mechanism and its tests are gone: see [shared mappings](../../shared-mappings.md).

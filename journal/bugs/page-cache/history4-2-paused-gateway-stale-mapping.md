@@ -15,3 +15,5 @@ watch, and a page read first acquires a new one. The finder's script then had 1 
 outage and get SIGBUS at its timeout, and a drop of dirty pages needs the cluster. The kernel's size cannot be withdrawn.
 
 **Test.** `test_mapping_of_a_changing_file_is_not_stale_while_its_gateway_is_paused`.
+
+**Undone in 0.5.** The guard caused mount5-5. A load can only return the page, wait or raise SIGBUS, and it now returns the page (KB12).

@@ -28,3 +28,5 @@ Expected failure: the case `other-mount` of
 
 **Tests.** `test_mount_reads_into_mappings.py`, and `test_read_into_a_mapping_is_saved_although_its_pages_are_dropped` and
 `test_own_changes_and_stat_drop_no_pages` in `test_mount_kernel_state.py`.
+
+**Closed in 0.5.** Direct handles refuse `MAP_SHARED`, so this mechanism and its tests are gone: see [shared mappings](../../shared-mappings.md).

@@ -18,3 +18,6 @@ history4-2, and waiting is `--io-timeout 0`.
 Expected failure: `test_mapping_keeps_its_pages_in_an_outage_directly_after_another_hosts_append`.
 
 **Test.** `test_running_programs_outlast_an_outage_after_another_hosts_changes`.
+
+**Closed in 0.5.** The guard is deleted, so every mapping keeps its pages in an outage, and that test passes. Such pages can be stale, which
+`docs/guarantees.md` states as a limit (KB12).

@@ -7,3 +7,5 @@
 - **Cost:** at most 4 of a process's reads into mappings are stored at a time. Not measured.
 - **Open:** two such processes still take all slots. A blocked store cannot be cancelled, and the workers are limited. Nothing else was tried.
 - **Test:** `test_mmap_delays_no_other_process_read_into_a_mapping`, whose second case is the expected failure.
+
+**Closed in 0.5.** Direct handles refuse `MAP_SHARED`, so this mechanism and its tests are gone: see [shared mappings](../../shared-mappings.md).

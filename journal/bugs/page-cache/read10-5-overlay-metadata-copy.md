@@ -8,3 +8,5 @@
 - **Not fixed,** and no fix was tried in code. Accepting any overlay file with the request's offset and length would cover it. But most
   reads in a container go through an overlay, so an asynchronous read could be matched with the buffer of an unrelated call.
 - **Test:** the expected failure `test_read_of_a_metadata_copy_into_a_mapping_is_saved`.
+
+**Closed in 0.5.** Direct handles refuse `MAP_SHARED`, so this mechanism and its tests are gone: see [shared mappings](../../shared-mappings.md).

@@ -11,3 +11,5 @@
   could skip its wait for watchers, but `msync` would then return before their mappings have the store. That was not attempted.
 - **Tests:** `LeaseTest.UnreachableClientDelaysNoChangeOfAnotherClientsKey` and
   `test_another_hosts_write_reaches_a_dirty_mapping_before_it_returns`, whose case with two dirty hosts is expected to fail.
+
+**Closed in 0.5.** Direct handles refuse `MAP_SHARED`, so this mechanism and its tests are gone: see [shared mappings](../../shared-mappings.md).
