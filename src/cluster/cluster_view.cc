@@ -4,13 +4,14 @@
 #include <atomic>
 
 #include "base/log.h"
-#include "cluster/buffered_witness.h"
 #include "cluster/grant_table.h"
 #include "cluster/load_meter.h"
 #include "cluster/node_checker.h"
 #include "cluster/record_saver.h"
 #include "cluster/topology_change.h"
 #include "cluster/volume_directory.h"
+#include "cluster/witness_service.h"
+#include "cluster/worker_commit_points.h"
 #include "rpc/client_throttle.h"
 #include "rpc/schema/gateway.h"
 
@@ -18,20 +19,21 @@ namespace rowan {
 namespace {
 
 constexpr char kDiskIdPath[] = "disk_id";
+constexpr char kCommitPointsPath[] = "witness";
 constexpr Duration kHeartbeatTimeout = 1s;
 // Bounds the rate of requested heartbeats, and is the first interval while the cluster starts.
 constexpr Duration kMinHeartbeatInterval = 10ms;
 constexpr Duration kTopologySaveInterval = 500ms;
 // Together they leave 40 of the 100 ms of I15 for the flush itself.
-constexpr Duration kWitnessSaveInterval = 50ms;
-constexpr Duration kWitnessForwardingDelay = 10ms;
+constexpr Duration kCommitPointSaveInterval = 50ms;
+constexpr Duration kCommitPointForwardingDelay = 10ms;
+constexpr Duration kCommitPointFlushTimeout = 1s;
 
 constexpr size_t kMaxSavedVolumes = 65536;
 // A gateway lists the volumes after a commit of the catalog, at most this often and at most 100 volumes per second.
 constexpr Duration kMinVolumeListingInterval = 1s;
 constexpr Duration kVolumeListingIntervalPerVolume = 10ms;
 
-using WitnessRecord = std::map<GroupId, CommitPoint>;
 using SavedVolumes = std::map<VolumeId, VolumeInfo>;
 
 // What a replica copies from the main loop's view when it is created.
@@ -73,6 +75,7 @@ struct ClusterView::State : ReplicatedState {
   GroupClient& GetGroupClient(GroupId group);
   std::vector<Address> GetGroupAddresses(GroupId group) const;
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
+  Task<Status> FlushCommitPoint(GroupId group, CommitPoint commit_point);
 
   Task<Result<VolumeInfo>> FindVolume(VolumeId id);
   Result<VolumeInfo> SaveVolume(Result<VolumeInfo> volume);
@@ -90,7 +93,7 @@ struct ClusterView::State : ReplicatedState {
   bool IsClusterStarting() const;
 
   Task<> UpdateReplica(uint64_t id, HeartbeatResponse response, TimePoint send_time);
-  Task<> ForwardWitnessRecord();
+  Task<> ForwardCommitPoints();
   LoadReport CreateLoadReport() const;
   Task<LoadReport> CollectLoad();
 
@@ -102,12 +105,12 @@ struct ClusterView::State : ReplicatedState {
 
   WaitQueue topology_changed;
   GrantTable grants;
-  // A removed gateway is no witness (I15), and no revocation waits for it. It only tells hosts of the other servers.
+  // A removed gateway is no observer (I15), and no revocation waits for it. It only tells hosts of the other servers.
   bool is_self_removed = false;
   // Increases with every change of the topology that affects the PeerDirectory.
   size_t peer_directory_version = 0;
   std::map<GroupId, GroupClient> group_clients;
-  WitnessRecord witness_record;
+  CommitPoints commit_points;
   SavedVolumes saved_volumes;
   CommitPoint catalog_commit_point;          // Of the last heartbeat.
   std::vector<Address> announced_addresses;  // Of the catalog.
@@ -126,13 +129,14 @@ struct ClusterView::State : ReplicatedState {
   WaitQueue replicas_changed;
   // Null on the main loop.
   std::shared_ptr<ReplicaSeed> seed;
-  bool is_witness_forwarding_scheduled = false;
+  bool is_forwarding_scheduled = false;
 
   VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
   RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
   RecordSaver volume_saver{runtime, "volumes", kTopologySaveInterval, [this] { return EncodeToString(saved_volumes); }};
-  RecordSaver witness_saver{runtime, kWitnessRecordPath, kWitnessSaveInterval,
-                            [this] { return EncodeToString(witness_record); }, RecordSaver::Method::kAlternate};
+  RecordSaver commit_point_saver{runtime, kCommitPointsPath, kCommitPointSaveInterval,
+                                 [this] { return EncodeToString(commit_points); }, RecordSaver::Method::kAlternate};
+  std::optional<WitnessService> witness_service;  // On a store's main loop.
   TaskGroup tasks;
   CallReceiver<State> receiver{runtime, *this};
 };
@@ -159,8 +163,8 @@ Task<Status> ClusterView::State::LoadDiskId() {
 void ClusterView::State::RegisterHandlers() {
   rpc_server.Register<GetWitnessRecordRequest>(
       [this](const PeerIdentity&, GetWitnessRecordRequest request) -> Task<Result<CommitPoint>> {
-        const auto found = witness_record.find(request.group);
-        co_return found == witness_record.end() ? CommitPoint() : found->second;
+        const auto found = commit_points.find(request.group);
+        co_return found == commit_points.end() ? CommitPoint() : found->second;
       });
   rpc_server.Register<ListServersRequest>(
       [this](const PeerIdentity&, ListServersRequest request) -> Task<Result<ServerList>> {
@@ -270,11 +274,17 @@ Result<VolumeInfo> ClusterView::State::SaveVolume(Result<VolumeInfo> volume) {
 }
 
 void ClusterView::State::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {
-  CommitPoint& recorded = witness_record[group];
+  CommitPoint& recorded = commit_points[group];
   if (commit_point <= recorded) return;
   recorded = commit_point;
-  if (seed == nullptr) return witness_saver.ScheduleSave();
-  if (!std::exchange(is_witness_forwarding_scheduled, true)) tasks.Spawn(ForwardWitnessRecord());
+  if (seed == nullptr) return commit_point_saver.ScheduleSave();
+  if (!std::exchange(is_forwarding_scheduled, true)) tasks.Spawn(ForwardCommitPoints());
+}
+
+Task<Status> ClusterView::State::FlushCommitPoint(GroupId group, CommitPoint commit_point) {
+  ObserveCommitPoint(group, commit_point);
+  if (seed == nullptr) return commit_point_saver.Flush();
+  return seed->main_view.Call(runtime, [=](State& view) { return view.FlushCommitPoint(group, commit_point); });
 }
 
 Task<> ClusterView::State::RunHeartbeats() {
@@ -335,9 +345,9 @@ NodeReport ClusterView::State::CreateReport() const {
   if (const std::optional<Problem> problem = checker ? checker->FindDiskProblem() : std::nullopt) {
     report.AddProblem(problem->severity, problem->description);
     report.is_disk_unwritable = true;
-  } else if (!witness_saver.status().ok()) {
+  } else if (!commit_point_saver.status().ok()) {
     report.problems.push_back(
-        fmt::format("cannot save the witness record ({}); check the disk", witness_saver.status()));
+        fmt::format("cannot save its commit points ({}); check the disk", commit_point_saver.status()));
   }
   return report;
 }
@@ -397,10 +407,10 @@ Task<> ClusterView::State::UpdateReplica(uint64_t id, HeartbeatResponse response
 }
 
 // Requests raise commit points far more often than the main loop should be woken.
-Task<> ClusterView::State::ForwardWitnessRecord() {
-  co_await runtime.Sleep(kWitnessForwardingDelay);
-  is_witness_forwarding_scheduled = false;
-  seed->main_view.Post([record = witness_record](State& main_view) {
+Task<> ClusterView::State::ForwardCommitPoints() {
+  co_await runtime.Sleep(kCommitPointForwardingDelay);
+  is_forwarding_scheduled = false;
+  seed->main_view.Post([record = commit_points](State& main_view) {
     for (const auto& [group, commit_point] : record) main_view.ObserveCommitPoint(group, commit_point);
   });
 }
@@ -489,15 +499,20 @@ std::shared_ptr<ClusterView::ReplicaSeed> ClusterView::CreateReplicaSeed() {
 Task<Status> ClusterView::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->LoadDiskId());
   ROWAN_CO_ASSIGN_OR_RETURN(state_->topology, co_await state_->topology_saver.Load<Topology>());
-  ROWAN_CO_ASSIGN_OR_RETURN(state_->witness_record, co_await state_->witness_saver.Load<WitnessRecord>());
+  ROWAN_CO_ASSIGN_OR_RETURN(state_->commit_points, co_await state_->commit_point_saver.Load<CommitPoints>());
   if (state_->self.kind == NodeKind::kGateway) {
-    for (const auto& [group, commit_point] : co_await BufferedWitness::LoadAll(state_->runtime.disk())) {
+    for (const auto& [group, commit_point] : co_await LoadWorkerCommitPoints(state_->runtime.disk())) {
       state_->ObserveCommitPoint(group, commit_point);
     }
   }
   ROWAN_CO_ASSIGN_OR_RETURN(state_->saved_volumes, co_await state_->volume_saver.Load<SavedVolumes>());
   state_->initial_volumes = std::make_shared<SavedVolumes>(state_->saved_volumes);
   state_->IndexTopology();
+  if (state_->self.kind == NodeKind::kStore) {
+    state_->witness_service.emplace(state_->runtime, state_->self.id,
+                                    std::bind_front(&State::ObserveCommitPoint, state_.get()));
+    ROWAN_CO_RETURN_IF_ERROR(co_await state_->witness_service->Start(state_->rpc_server));
+  }
   state_->RegisterHandlers();
   state_->checker =
       std::make_unique<NodeChecker>(NodeContext{state_->runtime, state_->rpc_client, state_->rpc_server, *this});
@@ -591,6 +606,14 @@ const Grant* ClusterView::FindVolumeGrant(const PeerIdentity& peer, const std::s
 
 void ClusterView::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {
   state_->ObserveCommitPoint(group, commit_point);
+}
+
+Task<Status> ClusterView::FlushCommitPoint(GroupId group, CommitPoint commit_point) {
+  const Status status =
+      co_await RunWithTimeout(state_->runtime, kCommitPointFlushTimeout, state_->FlushCommitPoint(group, commit_point));
+  if (status.ok()) co_return status;
+  co_return MakeError(ErrorCode::kOutcomeUnknown, "{} cannot flush the commit point of shard {}: {}", self().name,
+                      group, status.ToString());
 }
 
 }  // namespace rowan

@@ -1,5 +1,5 @@
 // A server's link to the rest of the cluster: heartbeats to the catalog, the topology that they bring back (kept on
-// disk, so that a node starts and serves without the catalog), volume locations, and the witness record (I15).
+// disk, so that a node starts and serves without the catalog), volume locations, and observed commit points (I15).
 //
 // The node's main loop has the view that sends heartbeats, and each other loop has a replica. Every replica has applied
 // the answer to a heartbeat before the next heartbeat acknowledges it.
@@ -41,7 +41,7 @@ class ClusterView {
   std::shared_ptr<ReplicaSeed> CreateReplicaSeed();
 
   // Loads the saved state and starts heartbeats, without waiting for the catalog. Registers GetWitnessRecordRequest,
-  // ListServersRequest and GetLoadRequest.
+  // ListServersRequest and GetLoadRequest, and on a store WitnessRequest.
   Task<Status> Start();
 
   const NodeInfo& self() const;
@@ -102,8 +102,10 @@ class ClusterView {
   // Null if there is none, and for a peer that is not a client. Valid until the topology changes.
   const Grant* FindVolumeGrant(const PeerIdentity& peer, const std::string& volume_name) const;
 
-  // Raises the witness record, which is flushed within 100 ms.
+  // Raises the record of commit points, which is flushed within 100 ms.
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
+  // Also flushes it now. kOutcomeUnknown if the disk fails or stalls.
+  Task<Status> FlushCommitPoint(GroupId group, CommitPoint commit_point);
 
  private:
   struct State;

@@ -9,21 +9,36 @@ RecordSaver::RecordSaver(Runtime& runtime, std::string path, Duration min_interv
 }
 
 void RecordSaver::ScheduleSave() {
-  is_dirty_ = true;
+  ++change_count_;
   if (tasks_.size() == 0) tasks_.Spawn(SaveWhileDirty());
 }
 
+Task<Status> RecordSaver::Flush() {
+  const uint64_t change_count = awaited_count_ = change_count_;
+  const uint64_t begun_save_count = begun_save_count_;
+  if (saved_count_ < change_count) flush_requested_.NotifyAll();
+  while (saved_count_ < change_count) {
+    if (ended_save_count_ > begun_save_count) co_return status_;
+    co_await save_ended_.Wait();
+  }
+  co_return Status();
+}
+
 Task<> RecordSaver::SaveWhileDirty() {
-  while (std::exchange(is_dirty_, false)) {
-    const TimePoint start_time = runtime_.Now();
+  while (saved_count_ < change_count_) {
+    const TimePoint next_time = runtime_.Now() + min_interval_;
+    const uint64_t change_count = change_count_;
+    ++begun_save_count_;
     const Status status = co_await (alternating_record_ ? alternating_record_->Save(encode_value_())
                                                         : SaveRecordBytes(runtime_.disk(), path_, encode_value_()));
-    if (!status.ok()) {
-      if (status_.ok()) LogWarning("cannot save {:?}: {}", path_, status);
-      is_dirty_ = true;
-    }
+    if (status.ok()) saved_count_ = change_count;
+    if (!status.ok() && status_.ok()) LogWarning("cannot save {:?}: {}", path_, status);
     status_ = status;
-    co_await runtime_.Sleep(std::max(Duration(), start_time + min_interval_ - runtime_.Now()));
+    ++ended_save_count_;
+    save_ended_.NotifyAll();
+    if (!status.ok()) co_await runtime_.Sleep(std::max(Duration(), next_time - runtime_.Now()));
+    while (awaited_count_ <= saved_count_ && co_await WaitUntil(runtime_, flush_requested_, next_time)) {
+    }
   }
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/alternating_record.h"
 #include "runtime/record_file.h"
 #include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -17,7 +18,8 @@ class RecordSaver {
   // kAlternate is for a value that is saved often, and whose previous value is better than none.
   enum class Method : uint8_t { kReplace, kAlternate };
 
-  // After each save, the next one waits for `min_interval`. A failed save is repeated.
+  // After each save, the next one waits for `min_interval`, unless Flush asks for it. A failed save is repeated after
+  // that interval.
   RecordSaver(Runtime& runtime, std::string path, Duration min_interval, std::function<std::string()> encode_value,
               Method method = Method::kReplace);
 
@@ -32,7 +34,10 @@ class RecordSaver {
     co_return value;
   }
 
+  // Call it after each change of the value.
   void ScheduleSave();
+  // Succeeds once the changes so far are durable. It fails if a save that begins after the call does.
+  Task<Status> Flush();
   // Of the last save.
   const Status& status() const { return status_; }
 
@@ -44,8 +49,16 @@ class RecordSaver {
   Duration min_interval_;
   std::function<std::string()> encode_value_;
   std::optional<AlternatingRecord> alternating_record_;
-  bool is_dirty_ = false;
+  // Counts of changes: all, those that Flush waits for, and those that are durable.
+  uint64_t change_count_ = 0;
+  uint64_t awaited_count_ = 0;
+  uint64_t saved_count_ = 0;
+  // Of the saves that have begun and ended.
+  uint64_t begun_save_count_ = 0;
+  uint64_t ended_save_count_ = 0;
   Status status_;
+  WaitQueue flush_requested_;
+  WaitQueue save_ended_;
   TaskGroup tasks_;
 };
 

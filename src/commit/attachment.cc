@@ -1,7 +1,6 @@
 #include "commit/attachment.h"
 
 #include "base/log.h"
-#include "cluster/buffered_witness.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -129,7 +128,10 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Durat
   context_.cluster.ObserveCommitPoint(group_, response.commit_point);
   current_commits_.SetMinInterval(response.batch_interval);
   state_->RecordCommittedWatermark(request.generation, request.object_watermark);
-  if (witness_ != nullptr && !request.mutations.empty()) co_await witness_->Record(group_, response.commit_point);
+  // The host then repeats its mutations through another gateway, which gets the same results.
+  if (!response.is_witnessed && !request.mutations.empty()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await context_.cluster.FlushCommitPoint(group_, response.commit_point));
+  }
   co_return response;
 }
 

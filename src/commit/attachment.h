@@ -17,8 +17,6 @@
 
 namespace rowan {
 
-class BufferedWitness;
-
 struct AttachmentOptions {
   Duration renewal_interval = 1s;
   // A commit waits at the leader until the leases on its keys are revoked, which can take their whole duration.
@@ -48,8 +46,6 @@ class Attachment {
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);
   // Each batch of mutations then carries what `source` returns when the batch is sent.
   void SetLeaseReturnSource(std::function<LeaseReturn()> source) { take_lease_return_ = std::move(source); }
-  // Each batch of mutations then completes only after `witness` has its commit point.
-  void SetBufferedWitness(BufferedWitness& witness) { witness_ = &witness; }
   Task<Status> Relocate(Relocation relocation);
   Task<Result<Version>> RenewSession(SessionReport report);
   // For a write that found the stores full: has the shard free space. kNoSpace if it has none to free.
@@ -77,7 +73,6 @@ class Attachment {
   const std::shared_ptr<GenerationState> state_;
   const AttachFunction attach_on_main_loop_;
   std::function<LeaseReturn()> take_lease_return_;
-  BufferedWitness* witness_ = nullptr;
   // One attach at a time, since each fences the one before.
   Batcher<Empty, Result<Generation>> attaches_;
   Batcher<QueuedMutation, Result<MutationResult>> current_commits_;

@@ -87,16 +87,13 @@ GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
                  worker.GetAttachFunction(group)),
       writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.uploads,
              worker.shared_.options.packing, worker.short_write_gate_, worker.write_counters_),
-      recalls(worker.context_, group) {
-  attachment.SetBufferedWitness(worker.witness_);
-}
+      recalls(worker.context_, group) {}
 
 GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
     : context_(context),
       shared_(shared),
       main_worker_(shared.main_worker),
       query_count_(context.runtime.metrics().GetValue("gateway_queries_total")),
-      witness_(context.runtime, index),
       short_write_gate_(context.runtime, shared.options.packing.max_short_write_delay,
                         context.cluster.load_meter().active_request_count()),
       payload_(context, GetPayloadOptions(shared.options, index), shared.block_cache),

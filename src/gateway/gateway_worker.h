@@ -5,7 +5,6 @@
 #include <map>
 #include <mutex>
 
-#include "cluster/buffered_witness.h"
 #include "cluster/worker_group.h"
 #include "gateway/gateway_options.h"
 #include "gateway/recall_relay.h"
@@ -92,7 +91,6 @@ class GatewayWorker final : public Worker {
   const std::optional<Remote<GatewayWorker>> main_worker_;
   uint64_t& query_count_;
   WriteCounters write_counters_{context_.runtime.metrics()};
-  BufferedWitness witness_;
   BatchGate short_write_gate_;
   PayloadClient payload_;
   AnswerCache answers_;

@@ -37,6 +37,7 @@ Json ConvertToJson(const GroupOverview& group, const ClusterStatus& cluster) {
           {"leader", status.leader ? Json(GetNodeNames(cluster, {status.leader}).front()) : Json()},
           {"voters", GetNodeNames(cluster, status.voters)},
           {"learners", GetNodeNames(cluster, status.learners)},
+          {"witnesses", GetNodeNames(cluster, status.witnesses)},
           {"term", status.commit_point.term.value()},
           {"commit_index", status.commit_point.commit_index.value()},
           {"volume_count", group.volume_count}};

@@ -115,6 +115,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   if (const uint64_t bytes = node.store.capacity_bytes; bytes > 0 && bytes < kMiB) {
     table.Fail(fmt::format("store.capacity is only {} bytes; give it a unit, as in \"{}G\"", bytes, bytes));
   }
+  table.Read("meta.ignore_witnesses", node.meta.raft.ignores_witnesses);
   table.Read("meta.scrub_interval", node.meta.raft.scrub_interval);
   table.Read("store.scrub_interval", node.store.scrub_interval);
   table.ReadSize("store.scrub_rate", node.store.scrub_bytes_per_second);

@@ -41,7 +41,7 @@ Duration RaftCore::GetLeaderlessDuration() const {
 
 void RaftCore::TickElection() {
   // A candidate's requests and a voter's vote have not left until its write completes.
-  if (leader_.node || !is_writing_) silence_ += GetTickInterval(config_.options);
+  if ((leader_.node || !is_writing_) && !ExpectsWitnessVotes()) silence_ += GetTickInterval(config_.options);
   // A voter may have refused only because it had heard the leader slightly later.
   if (campaign_ && campaign_->is_pre_vote) SendVoteRequests();
   CampaignIfDue();
@@ -79,7 +79,11 @@ void RaftCore::CountVotes() {
     return voter.node == config_.self.node || campaign_->votes.contains(voter.node);
   });
   if (!has_won || !is_own_vote_valid) return;
-  if (!campaign_->is_pre_vote) return BecomeLeader();
+  if (!campaign_->is_pre_vote) {
+    campaign_->has_majority = has_unconfirmed_majority_ = true;
+    if (IsElectionConfirmed()) BecomeLeader();
+    return;
+  }
 
   Campaign campaign{.is_pre_vote = false, .restart_epochs = std::move(campaign_->restart_epochs)};
   AdoptTerm(state_.term + 1);
@@ -98,7 +102,8 @@ bool RaftCore::IsEligible(LogPosition candidate_last) const {
 
 void RaftCore::HandlePreVote(const RaftMessage& message, const VoteRequest& request) {
   const bool has_live_leader =
-      is_leader() || (leader_.node && silence_ + GetTickInterval(config_.options) < config_.options.election_timeout);
+      is_leader() || ExpectsWitnessVotes() ||
+      (leader_.node && silence_ + GetTickInterval(config_.options) < config_.options.election_timeout);
   const bool is_granted =
       message.term >= state_.term && IsEligible(request.last) && (request.is_transfer || !has_live_leader);
   // Of two simultaneous pre-candidates only one continues, which avoids most split votes.
@@ -133,6 +138,8 @@ void RaftCore::Handle(const RaftMessage& message, const VoteResponse& response) 
     if (!response.is_granted) return;
   } else {
     if (message.term != state_.term) return;
+    if (response.is_granted) campaign_->all_votes.insert(voter);
+    if (response.is_granted && campaign_->has_majority) return CountVotes();
     const auto epoch = campaign_->restart_epochs.find(voter);
     if (epoch == campaign_->restart_epochs.end()) return;
     if (!response.is_granted || epoch->second != response.restart_epoch) {

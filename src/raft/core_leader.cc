@@ -1,4 +1,4 @@
-// The leader's decisions: commitment (Raft §5.3), membership changes (thesis §4.1) and transfer (thesis §3.10).
+// The leader's decisions: proposals (Raft §5.3), membership changes (thesis §4.1) and transfer (thesis §3.10).
 #include "base/log.h"
 #include "raft/raft_core.h"
 
@@ -15,6 +15,8 @@ void RaftCore::BecomeLeader() {
   predecessor_silence_ = std::min(campaign_->leaderless_duration, GetLeaderlessDuration());
   leaderless_tick_count_ = 0;
   campaign_.reset();
+  has_unconfirmed_majority_ = false;
+  witness_wait_ = {};
   leader_ = config_.self;
   failed_election_count_ = 0;
   time_since_transfer_ = config_.options.leadership_return_delay;
@@ -48,12 +50,6 @@ void RaftCore::Handle(const RaftMessage& message, const AppendResponse& response
   AdvanceCommitIndex();
 }
 
-void RaftCore::AdvanceCommitIndex() {
-  const LogIndex index = replicator_->GetQuorumIndex();
-  // An entry of an earlier term may still be overwritten, however many members have it (Raft §5.4.2).
-  if (index > commit_index_ && log_.GetPosition(index).term == state_.term) commit_index_ = index;
-}
-
 void RaftCore::TickLeader() {
   const Duration elapsed = GetTickInterval(config_.options);
   replicator_->Tick(elapsed, commit_index_);
@@ -69,15 +65,15 @@ void RaftCore::TickLeader() {
   time_since_transfer_ += elapsed;
   if (time_since_transfer_ > config_.options.election_timeout) transfer_target_ = NodeId();
   if (!transfer_target_) TransferLeadershipIfNeeded();
-  if (!transfer_target_) ChangeMembership();
+  if (!transfer_target_) ChangeConfig();
 }
 
-void RaftCore::ChangeMembership() {
+void RaftCore::ChangeConfig() {
   // A change that precedes the first commit of the term could race with an uncommitted change of an earlier leader.
-  if (log_.GetPosition(commit_index_).term != state_.term || log_.membership_index() > commit_index_) return;
+  if (log_.GetPosition(commit_index_).term != state_.term || log_.config_index() > commit_index_) return;
   std::optional<Membership> next = PlanMembershipChange(log_.membership(), desired_members_, config_.self.node,
                                                         [this](NodeId node) { return replicator_->GetHealth(node); });
-  if (!next) return;
+  if (!next) return ChangeWitnesses();
   LogInfo("group {}: membership changes to {} voters and {} learners", config_.group, CountVoters(*next),
           next->size() - CountVoters(*next));
   log_.Append({state_.term, *std::move(next)});

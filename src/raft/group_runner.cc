@@ -103,7 +103,7 @@ void GroupRunner::RunStep() {
     host_.rpc_client.Send(AddRouteKey(outgoing.address, config_.id.value()), outgoing.message);
   }
   if (output.needs_write) write_needed_.NotifyAll();
-  if (witness_query_.size() == 0 && output.needs_witnesses) witness_query_.Spawn(QueryWitnesses());
+  StartWitnessTasks(output);
   ApplyCommitted(output.commit_index);
   if (!state_->cache.status().ok()) return Fail(state_->cache.status());
   PublishLeadership();
@@ -224,28 +224,6 @@ Task<Status> GroupRunner::TransferLeadership(NodeId target) {
   co_return Status();
 }
 
-Task<> GroupRunner::QueryWitnesses() {
-  std::vector<Task<Result<CommitPoint>>> calls;
-  const std::vector<Witness> witnesses = host_.list_witnesses ? host_.list_witnesses() : std::vector<Witness>();
-  calls.reserve(witnesses.size());
-  for (const Witness& witness : witnesses) {
-    calls.push_back(
-        host_.rpc_client.Call(witness.address, GetWitnessRecordRequest{config_.id}, RaftOptions::kWitnessTimeout));
-  }
-  WitnessReport report{.witness_count = calls.size()};
-  for (size_t index = 0; const Result<CommitPoint>& record : co_await RunAll(std::move(calls))) {
-    const std::string& gateway_name = witnesses[index++].gateway_name;
-    if (!record.ok() && !gateway_name.empty()) report.silent_gateway_name = gateway_name;
-    if (!record.ok()) continue;
-    ++report.response_count;
-    report.highest = std::max(report.highest, *record);
-  }
-  core_->RecordWitnesses(report);
-  ScheduleStep();
-  // Delays the next query. The witnesses of a new cluster are starting at the same time.
-  co_await host_.runtime.Sleep(core_->is_founding() ? GetTickInterval(host_.options) : RaftOptions::kWitnessTimeout);
-}
-
 Status GroupRunner::GetStorageStatus() const {
   if (!is_running()) return failure_;
   if (has_store()) return state_->cache.status();
@@ -262,6 +240,7 @@ GroupStatus GroupRunner::GetStatus() const {
   for (const Replica& replica : core_->log().membership()) {
     (replica.is_voter ? status.voters : status.learners).push_back(replica.node);
   }
+  core_->FillWitnessStatus(status);
   const Status storage = GetStorageStatus();
   status.blocked_reason = storage.ok() ? core_->GetBlockedReason() : storage.ToString();
   return status;

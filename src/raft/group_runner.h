@@ -1,6 +1,6 @@
 // Connects one RaftCore to the disk, the network and the state machine. group_runner.cc has proposals, reads and the
 // apply loop; runner_storage.cc has the log writes, checkpoints and snapshots, runner_reads.cc the reads off the
-// loop, and runner_scrub.cc the scrub.
+// loop, runner_witnesses.cc the calls to witnesses and observers, and runner_scrub.cc the scrub.
 //
 // Every storage error except a full disk has one remedy: the member stops, and reopens its files as after a crash.
 // Restart recovery then covers whatever the disk has lost. A corrupt store is replaced by a snapshot, and deleted only
@@ -26,7 +26,7 @@ struct HostContext {
   RpcClient& rpc_client;
   GroupMember self;
   RaftOptions options;
-  RaftHost::WitnessLister list_witnesses;
+  RaftHost::ObserverLister list_observers;
   Remote<SpaceReserve> reserve;
   HostCondition condition;
 };
@@ -62,6 +62,8 @@ class GroupRunner : public RaftGroup {
   Task<Status> ConfirmLeadership() override;
   std::vector<TermReport> ListExpectedTermReports() const override;
   void SetDesiredMembers(std::vector<GroupMember> members) override;
+  void SetDesiredWitnesses(std::vector<GroupMember> stores) override;
+  bool HasWitnesses() const override { return core_->HasCommittedWitnesses(); }
   Task<Status> TransferLeadership(NodeId target) override;
   void SetTransferPreparer(std::function<bool()> prepare) override { prepare_transfer_ = std::move(prepare); }
   CommitPoint GetCommitPoint() const override;
@@ -96,7 +98,11 @@ class GroupRunner : public RaftGroup {
   void ApplyCommitted(LogIndex commit_index);
   void PublishLeadership();
   Task<> PrepareTransfer();
-  Task<> QueryWitnesses();
+
+  void StartWitnessTasks(RaftOutput& output);
+  Task<> CallWitness(WitnessCall call);
+  Task<> WaitForAllVoters(LogIndex index);
+  Task<> QueryObservers();
 
   Task<Status> LoadRecords(std::vector<KeyValueRead> reads);
   Task<Status> FailOnLeadershipChange();
@@ -126,6 +132,7 @@ class GroupRunner : public RaftGroup {
   HostContext& host_;
   GroupConfig config_;
   std::vector<GroupMember> desired_members_;
+  std::vector<GroupMember> desired_witnesses_;
   std::function<bool()> prepare_transfer_;
   // Not ok while the member is stopped.
   Status failure_;
@@ -172,7 +179,9 @@ class GroupRunner : public RaftGroup {
   // They end by themselves after a failure, because a cancelled write could take effect after the files are reopened.
   TaskGroup disk_tasks_;
   TaskGroup snapshot_senders_;
-  TaskGroup witness_query_;
+  TaskGroup witness_calls_;
+  TaskGroup unanimity_timer_;
+  TaskGroup observer_query_;
   TaskGroup entry_preload_;
   TaskGroup transfer_preparation_;
   TaskGroup tasks_;

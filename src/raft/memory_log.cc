@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "raft/membership.h"
+
 namespace rowan {
 namespace {
 
@@ -26,9 +28,23 @@ uint64_t MemoryLog::GetEndOffset(LogIndex index) const {
   return index <= base_index() ? base_offset_ : GetSlot(index).end_offset;
 }
 
-const Membership& MemoryLog::GetMembership(LogIndex index) const {
-  const auto next = std::ranges::upper_bound(membership_indexes_, index);
-  return next == membership_indexes_.begin() ? base_.membership : std::get<Membership>(GetEntry(*(next - 1)).content);
+template <typename Config>
+const Config& MemoryLog::GetConfig(LogIndex index, const Config& base_config) const {
+  for (auto next = std::ranges::upper_bound(config_indexes_, index); next != config_indexes_.begin(); --next) {
+    if (const Config* config = std::get_if<Config>(&GetEntry(*(next - 1)).content)) return *config;
+  }
+  return base_config;
+}
+
+const Membership& MemoryLog::GetMembership(LogIndex index) const { return GetConfig(index, base_.membership); }
+
+const WitnessConfig& MemoryLog::GetWitnesses(LogIndex index) const { return GetConfig(index, base_.witnesses); }
+
+// An entry adds or removes at most one voter.
+bool MemoryLog::RemovesVoterAfter(LogIndex index) const {
+  return std::any_of(std::ranges::upper_bound(config_indexes_, index), config_indexes_.end(), [&](LogIndex changed) {
+    return CountVoters(GetMembership(changed)) < CountVoters(GetMembership(changed - 1));
+  });
 }
 
 LogPosition MemoryLog::GetPosition(LogIndex index) const {
@@ -61,14 +77,14 @@ uint64_t MemoryLog::GetBytesAfter(LogIndex index) const { return GetEndOffset(la
 void MemoryLog::Append(LogEntry entry) {
   const Buffer* command = std::get_if<Buffer>(&entry.content);
   const uint64_t end_offset = GetEndOffset(last_index()) + kEntryOverheadBytes + (command ? command->size() : 0);
-  if (std::holds_alternative<Membership>(entry.content)) membership_indexes_.push_back(last_index() + 1);
+  if (command == nullptr && !std::holds_alternative<Empty>(entry.content)) config_indexes_.push_back(last_index() + 1);
   slots_.push_back({std::move(entry), end_offset});
 }
 
 void MemoryLog::TruncateAfter(LogIndex index) {
   ROWAN_CHECK(index >= base_index() && index <= last_index());
   slots_.resize(index - base_index());
-  std::erase_if(membership_indexes_, [&](LogIndex changed) { return changed > index; });
+  std::erase_if(config_indexes_, [&](LogIndex changed) { return changed > index; });
   durable_index_ = std::min(durable_index_, index);
   writing_index_ = std::min(writing_index_, index);
 }
@@ -78,7 +94,7 @@ void MemoryLog::CompactThrough(LogIndex index) {
   LogBase base = MakeBase(index);
   base_offset_ = GetEndOffset(index);
   slots_.erase(slots_.begin(), slots_.begin() + static_cast<ptrdiff_t>(index - base_index()));
-  std::erase_if(membership_indexes_, [&](LogIndex changed) { return changed <= index; });
+  std::erase_if(config_indexes_, [&](LogIndex changed) { return changed <= index; });
   base_ = std::move(base);
   durable_index_ = std::max(durable_index_, index);
 }

@@ -20,14 +20,18 @@ class MemoryLog {
   LogIndex last_index() const { return base_index() + slots_.size(); }
   LogPosition last() const { return GetPosition(last_index()); }
   LogIndex durable_index() const { return durable_index_; }
-  // The latest membership, committed or not, and an index at or after the entry that set it.
+  // The latest configuration, committed or not, and an index at or after the last entry that changed it.
   const Membership& membership() const { return GetMembership(last_index()); }
-  LogIndex membership_index() const { return membership_indexes_.empty() ? base_index() : membership_indexes_.back(); }
+  const WitnessConfig& witnesses() const { return GetWitnesses(last_index()); }
+  LogIndex config_index() const { return config_indexes_.empty() ? base_index() : config_indexes_.back(); }
+  // Whether an entry after `index` takes the vote from a member.
+  bool RemovesVoterAfter(LogIndex index) const;
 
   // These require base_index() <= index <= last_index(). GetEntry also excludes the base.
   const LogEntry& GetEntry(LogIndex index) const { return GetSlot(index).entry; }
   LogPosition GetPosition(LogIndex index) const;
-  LogBase MakeBase(LogIndex index) const { return {GetPosition(index), GetMembership(index)}; }
+  const WitnessConfig& GetWitnesses(LogIndex index) const;
+  LogBase MakeBase(LogIndex index) const { return {GetPosition(index), GetMembership(index), GetWitnesses(index)}; }
   // At least one entry if there is any after `previous_index`.
   std::vector<LogEntry> CopyEntriesAfter(LogIndex previous_index, uint64_t max_bytes) const;
 
@@ -57,11 +61,14 @@ class MemoryLog {
   const Slot& GetSlot(LogIndex index) const;
   uint64_t GetEndOffset(LogIndex index) const;
   const Membership& GetMembership(LogIndex index) const;
+  // The content of the last entry up to `index` that is a Config; `base_config` if there is none.
+  template <typename Config>
+  const Config& GetConfig(LogIndex index, const Config& base_config) const;
 
   LogBase base_;
   uint64_t base_offset_ = 0;
   std::deque<Slot> slots_;
-  std::vector<LogIndex> membership_indexes_;
+  std::vector<LogIndex> config_indexes_;
   LogIndex durable_index_;
   LogIndex writing_index_;
 };

@@ -8,8 +8,8 @@
 namespace rowan {
 namespace {
 
-// A member that relies on witnesses skips between this many terms and twice as many, so that it does not vote again in
-// a term in which it has forgotten its vote.
+// In a group without witnesses, a member that recovers without enough peers skips between this many terms and twice as
+// many, so that it does not vote again in a term in which it has forgotten its vote.
 constexpr uint64_t kMinSkippedTermCount = 1000;
 // Votes that wait for a stalled disk. Dropping one equals losing the message.
 constexpr size_t kMaxHeldMessageCount = 64;
@@ -39,7 +39,8 @@ RaftCore::RaftCore(CoreConfig config, LogBatch recovered, Metrics& metrics)
   if (log_.last().term > state_.term) AdoptTerm(log_.last().term);
   if (state_.disk) {
     // A founding voter recovers too, so that formatting a node twice is no worse than a rollback of its disk.
-    recovery_.emplace(config_.options, log_, config_.self.node, state_.lost_position, config_.is_confirmed_new);
+    recovery_.emplace(config_.options, log_, witnesses_, config_.self.node, state_.lost_position,
+                      config_.is_confirmed_new);
   } else {
     state_.disk = DiskId(std::max(random_(), kBootstrapDisk.value() + 1));
   }
@@ -55,6 +56,7 @@ void RaftCore::Tick(HostCondition host_condition) {
   host_condition_ = host_condition;
   is_snapshot_space_scarce_ |= needs_snapshot_ && host_condition.is_space_low;
   fitness_.Tick(elapsed, /*is_unfit=*/!GetUnfitReason().empty());
+  TickWitnesses(elapsed);
   if (recovery_) recovery_->Tick(elapsed);
   UpdateRecovery();
   SendRecoveryRequests();
@@ -81,7 +83,7 @@ void RaftCore::Receive(RaftMessage message) {
 
 RaftOutput RaftCore::TakeOutput() {
   RaftOutput output{.needs_write = NeedsWrite(),
-                    .needs_witnesses = recovery_ && recovery_->NeedsWitnesses(),
+                    .needs_observers = recovery_ && recovery_->NeedsObservers(),
                     .commit_index = commit_index_};
   if (is_leader()) {
     replicator_->SendRequests(commit_index_, [this](const GroupMember& receiver, AppendRequest request) {
@@ -99,6 +101,7 @@ RaftOutput RaftCore::TakeOutput() {
       Send(leader_, response);
     }
   }
+  CallWitnesses(output);
   output.messages = std::exchange(ready_messages_, {});
   return output;
 }
@@ -229,7 +232,8 @@ void RaftCore::Handle(const RaftMessage& message, const RecoveryRequest& request
                                         .committed = log_.GetPosition(commit_index_),
                                         .membership = log_.membership(),
                                         .is_recovering = recovery_.has_value(),
-                                        .is_damaged = state_.lost_position != LogPosition()});
+                                        .is_damaged = state_.lost_position != LogPosition(),
+                                        .witnesses = log_.witnesses()});
 }
 
 void RaftCore::Handle(const RaftMessage& message, RecoveryResponse& response) {
@@ -238,9 +242,9 @@ void RaftCore::Handle(const RaftMessage& message, RecoveryResponse& response) {
   UpdateRecovery();
 }
 
-void RaftCore::RecordWitnesses(const WitnessReport& report) {
+void RaftCore::RecordObservers(const ObserverReport& report) {
   if (!recovery_) return;
-  recovery_->RecordWitnesses(report);
+  recovery_->RecordObservers(report);
   UpdateRecovery();
 }
 
@@ -253,7 +257,9 @@ void RaftCore::UpdateRecovery() {
   if (!had_floor) {
     if (floor->term > state_.term) AdoptTerm(floor->term);
     if (recovery_->relies_on_witnesses()) {
-      AdoptTerm(state_.term + kMinSkippedTermCount + random_() % kMinSkippedTermCount);
+      if (recovery_->GetNewestWitnesses().current.empty()) {
+        AdoptTerm(state_.term + kMinSkippedTermCount + random_() % kMinSkippedTermCount);
+      }
       CountEvent("raft_witness_recoveries_total");
       LogWarning("group {}: too few peers respond; the witnesses require index {} of term {}", config_.group,
                  floor->index, floor->term);

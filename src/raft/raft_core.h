@@ -1,12 +1,12 @@
 // The Raft protocol of one member, without I/O: messages, ticks and completed writes go in, and a RaftOutput comes
 // out. raft_core.cc has the inputs, the outputs and restart recovery, and core_election.cc,
-// core_follower.cc and core_leader.cc have the roles.
+// core_follower.cc and core_leader.cc have the roles. core_witnesses.cc decides what a quorum is.
 //
 // Time is the sum of the ticks, so a stall of this member's own event loop counts as one tick. Votes leave only after
 // the hard state and the log that they rest on are durable. A leader sends entries while it writes them.
 //
 // "Raft §N" cites Ongaro and Ousterhout, "In Search of an Understandable Consensus Algorithm" (extended version), and
-// "thesis §N" cites Ongaro, "Consensus: Bridging Theory and Practice". Restart recovery is in neither.
+// "thesis §N" cites Ongaro, "Consensus: Bridging Theory and Practice". Restart recovery and witnesses are in neither.
 #pragma once
 
 #include <map>
@@ -21,6 +21,7 @@
 #include "raft/memory_log.h"
 #include "raft/replicator.h"
 #include "raft/restart_recovery.h"
+#include "raft/witness_tracker.h"
 #include "runtime/metrics.h"
 
 namespace rowan {
@@ -50,8 +51,12 @@ struct RaftOutput {
   std::vector<OutgoingMessage> messages;
   // BeginWrite has a batch. It stays set until that is called.
   bool needs_write = false;
-  // Restart recovery waits for RecordWitnesses.
-  bool needs_witnesses = false;
+  // Restart recovery waits for RecordObservers.
+  bool needs_observers = false;
+  // To be made now. Each must end with CompleteWitnessCall.
+  std::vector<WitnessCall> witness_calls;
+  // If set, call EndWaitForAllVoters with it after RaftOptions::kUnanimityTimeout.
+  LogIndex index_awaiting_all_voters;
   // The entries up to here may be applied (Raft §5.3).
   LogIndex commit_index;
   // Of a leader: the last read round that a quorum has acknowledged (Raft §8).
@@ -89,8 +94,11 @@ class RaftCore {
   }
 
   bool is_founding() const { return recovery_ && recovery_->is_founding(); }
-  void RecordWitnesses(const WitnessReport& report);
+  void RecordObservers(const ObserverReport& report);
+  void CompleteWitnessCall(const WitnessRequest& request, const Result<WitnessResponse>& response);
+  void EndWaitForAllVoters(LogIndex index);
   void SetDesiredMembers(std::vector<GroupMember> members);
+  void SetDesiredWitnesses(std::vector<GroupMember> stores) { desired_witnesses_ = std::move(stores); }
   void StepDown();
   // While set, a transfer lets up to one heartbeat interval pass before it asks its target to campaign.
   void SetTransferDelayed(bool is_delayed) { is_transfer_delayed_ = is_delayed; }
@@ -119,12 +127,18 @@ class RaftCore {
   const MemoryLog& log() const { return log_; }
   // Why this member does not vote; empty if it does.
   std::string GetBlockedReason() const;
+  bool HasCommittedWitnesses() const { return !log_.GetWitnesses(commit_index_).current.empty(); }
+  void FillWitnessStatus(GroupStatus& status) const;
 
  private:
   struct Campaign {
     bool is_pre_vote = true;
     bool is_transfer = false;
     std::set<NodeId> votes;
+    // Also those whose restart epoch is unknown. Unanimity tolerates a forgotten vote.
+    std::set<NodeId> all_votes;
+    // Of real votes. The witnesses are asked only then, so a candidate that cannot win deposes no leader.
+    bool has_majority = false;
     // From before the vote requests. A vote counts only if no restart has changed the voter's epoch since.
     std::map<NodeId, uint64_t> restart_epochs;
     // The least that a voter has reported.
@@ -170,11 +184,20 @@ class RaftCore {
   void BecomeLeader();
   void TickLeader();
   void Handle(const RaftMessage& message, const AppendResponse& response);
-  void AdvanceCommitIndex();
-  void ChangeMembership();
+  void ChangeConfig();
   void TransferLeadershipIfNeeded();
   NodeId ChooseSuccessor() const;
   void ContinueTransfer();
+
+  bool IsUnanimitySufficient() const;
+  std::optional<LogPosition> FindUncommittedMajorityPosition() const;
+  void AdvanceCommitIndex();
+  // Requires a campaign that has a majority.
+  bool IsElectionConfirmed() const;
+  bool ExpectsWitnessVotes() const;
+  void CallWitnesses(RaftOutput& output);
+  void TickWitnesses(Duration elapsed);
+  void ChangeWitnesses();
 
   const CoreConfig config_;
   Metrics& metrics_;
@@ -203,6 +226,14 @@ class RaftCore {
   uint64_t restart_epoch_;
   std::map<NodeId, uint64_t> peer_incarnations_;
   std::optional<RestartRecovery> recovery_;
+
+  std::vector<GroupMember> desired_witnesses_;
+  WitnessTracker witnesses_{config_.group, config_.options};
+  // Set while the witnesses complete commits sooner than the slowest voter does.
+  bool calls_witnesses_at_once_ = false;
+  // A campaign has had a majority since this member last knew a leader.
+  bool has_unconfirmed_majority_ = false;
+  Duration witness_wait_{};
 
   GroupMember leader_;
   Duration silence_{};

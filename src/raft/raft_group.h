@@ -61,11 +61,15 @@ class RaftGroup {
 
   // On the leader: converges the membership to `members`, one change at a time, each new member first as a learner.
   virtual void SetDesiredMembers(std::vector<GroupMember> members) = 0;
+  // On the leader: converges the witnesses to `stores`, which must be empty before feature version 5.
+  virtual void SetDesiredWitnesses(std::vector<GroupMember> stores) = 0;
+  // True once the committed entries are safe from an old disk without a gateway's record of them (I15).
+  virtual bool HasWitnesses() const = 0;
   // To the most up-to-date voter if `target` is NodeId().
   virtual Task<Status> TransferLeadership(NodeId target) = 0;
   // `prepare` is called again and again during each transfer, which waits up to one heartbeat for it to return true.
   virtual void SetTransferPreparer(std::function<bool()> prepare) = 0;
-  // The last committed entry and its term: what a reply carries for the witnesses. Cheap, unlike GetStatus.
+  // The last committed entry and its term: what a reply carries for the observers. Cheap, unlike GetStatus.
   virtual CommitPoint GetCommitPoint() const = 0;
   // The snapshots that this process has sent completely.
   virtual uint64_t GetSentSnapshotCount() const = 0;

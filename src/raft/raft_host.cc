@@ -68,9 +68,9 @@ struct RaftHost::State {
 };
 
 RaftHost::RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self,
-                   RaftOptions options, WitnessLister list_witnesses, Remote<SpaceReserve> reserve)
+                   RaftOptions options, ObserverLister list_observers, Remote<SpaceReserve> reserve)
     : state_(
-          new State{{runtime, rpc_client, std::move(self), options, std::move(list_witnesses), std::move(reserve)}}) {
+          new State{{runtime, rpc_client, std::move(self), options, std::move(list_observers), std::move(reserve)}}) {
   rpc_server.Register<RaftMessage>(state_.get(), &State::HandleMessage);
   rpc_server.Register<SnapshotChunkRequest>(state_.get(), &State::HandleSnapshotChunk);
   rpc_server.Register<GetTermRequest>(state_.get(), &State::HandleGetTerm);

@@ -23,24 +23,25 @@ struct GroupConfig {
   bool is_bootstrap = false;
   std::function<std::unique_ptr<StateMachine>(WriteBehindStore&)> create_state_machine;
   // With `is_bootstrap`: the catalog says that the group holds no data, so a majority of the members may start it.
-  // Otherwise the permission may be a restored copy, and all members and most witnesses must show that it is unused.
+  // Otherwise the permission may be a restored copy, and all members and most observers must show that it is unused.
   bool is_confirmed_new = false;
 };
 
-struct Witness {
+// A gateway or store. It records the commit points that it hears of, and answers GetWitnessRecordRequest.
+struct Observer {
   Address address;
-  // Set for a gateway that acknowledges the group's commits: it may be the only witness of the last ones.
+  // Set for a gateway that acknowledges the group's commits: without witnesses, only it knows of the last ones.
   std::string gateway_name;
 };
 
 class RaftHost {
  public:
-  // The gateways and stores, which answer GetWitnessRecordRequest. Empty while they are unknown.
-  using WitnessLister = std::function<std::vector<Witness>()>;
+  // Empty while they are unknown.
+  using ObserverLister = std::function<std::vector<Observer>()>;
 
   // Call rpc_server.Stop() before destroying the host. All groups of a node share `reserve`.
   RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self, RaftOptions options,
-           WitnessLister list_witnesses, Remote<SpaceReserve> reserve);
+           ObserverLister list_observers, Remote<SpaceReserve> reserve);
   ~RaftHost();
 
   // Recovers the group from disk and starts it, without waiting for a leader. The group lives as long as the host.

@@ -17,7 +17,13 @@ struct RaftOptions {
   Duration leadership_return_delay = 5s;
   // How long a restarted member waits for its peers before it relies on witnesses.
   static constexpr Duration kPeerRecoveryTimeout = 1s;
-  static constexpr Duration kWitnessTimeout = 300ms;
+  static constexpr Duration kObserverTimeout = 300ms;
+  // How long a commit that a majority has waits for the other voters, before the leader also calls the witnesses.
+  static constexpr Duration kUnanimityTimeout = 2ms;
+  // Lets a majority of the voters commit and elect without the witnesses. It is off because an old disk can then lose
+  // acknowledged writes. Turn it on only to repair a group that has lost a voter and most of its witnesses for good
+  // (docs/runbooks.md, journal/old-disks.md).
+  bool ignores_witnesses = false;
 
   // Of one append message and one log write. A single larger entry is sent and written alone.
   uint64_t max_batch_bytes = 1 * kMiB;

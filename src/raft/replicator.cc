@@ -189,6 +189,16 @@ LogIndex Replicator::GetQuorumIndex() const {
   }));
 }
 
+LogIndex Replicator::GetUnanimousIndex() const {
+  LogIndex index = log_.durable_index();
+  for (const Replica& replica : log_.membership()) {
+    if (!replica.is_voter || replica.node == self_) continue;
+    const Follower& follower = *FindFollower(replica.node);
+    index = std::min(index, follower.is_counted ? follower.durable_index : LogIndex());
+  }
+  return index;
+}
+
 bool Replicator::HasRecentQuorum() const {
   const Duration quorum_time(GetQuorumValue(now_.count(), [](const Follower& follower) {
     return static_cast<uint64_t>(follower.counted_response_time.count());

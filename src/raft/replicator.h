@@ -33,8 +33,9 @@ class Replicator {
   // Returns a round that has not begun. It begins once no earlier read round is in flight, or at the next heartbeat.
   uint64_t RequestRound();
   uint64_t GetConfirmedRound() const;
-  // The highest index that is durable on a quorum.
+  // The highest index that is durable on a majority of the voters, and on all of them.
   LogIndex GetQuorumIndex() const;
+  LogIndex GetUnanimousIndex() const;
   bool HasRecentQuorum() const;
   // The lowest durable index among the followers.
   LogIndex GetReplicatedIndex(bool only_responsive) const;

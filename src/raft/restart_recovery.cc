@@ -7,21 +7,45 @@
 namespace rowan {
 
 void RestartRecovery::RecordPeer(NodeId node, DiskId disk, RecoveryResponse response) {
-  committed_ = std::max(committed_, response.committed);
+  RecordCommitted(response.committed);
   peers_[node] = {disk, std::move(response), now_};
 }
 
-void RestartRecovery::RecordWitnesses(const WitnessReport& report) {
-  committed_ = std::max(committed_, LogPosition{report.highest.term, report.highest.commit_index});
-  witnesses_ = report;
+void RestartRecovery::RecordObservers(const ObserverReport& report) {
+  RecordCommitted({report.highest.term, report.highest.commit_index});
+  observers_ = report;
 }
 
-const Membership& RestartRecovery::GetNewestMembership() const {
+const RecoveryResponse* RestartRecovery::FindNewestResponse() const {
   const RecoveryResponse* newest = nullptr;
   for (const auto& [node, peer] : peers_) {
     if (peer.response.last > (newest ? newest->last : log_.last())) newest = &peer.response;
   }
+  return newest;
+}
+
+const Membership& RestartRecovery::GetNewestMembership() const {
+  const RecoveryResponse* newest = FindNewestResponse();
   return newest ? newest->membership : log_.membership();
+}
+
+const WitnessConfig& RestartRecovery::GetNewestWitnesses() const {
+  const RecoveryResponse* newest = FindNewestResponse();
+  return newest ? newest->witnesses : log_.witnesses();
+}
+
+// The observers are always asked, because any one that is ahead exposes even a rollback of all members. They stand in
+// for the witnesses of a group that has none.
+bool RestartRecovery::HasWitnessMajority() const {
+  if (!observers_) return false;
+  const WitnessConfig& config = GetNewestWitnesses();
+  if (!config.current.empty()) return witnesses_.HasQuorumResponded(config);
+  return observers_->response_count > observers_->observer_count / 2;
+}
+
+// Without witnesses, the stores learn of a commit only later, and its gateway before it acknowledges it.
+std::string_view RestartRecovery::GetMissingGatewayName() const {
+  return observers_ && GetNewestWitnesses().current.empty() ? observers_->silent_gateway_name : std::string_view();
 }
 
 RestartRecovery::PeerCounts RestartRecovery::CountPeers() const {
@@ -52,22 +76,21 @@ bool RestartRecovery::ArePeersSufficient(const PeerCounts& counts) const {
       is_confirmed_new_ && std::max({log_.last(), lost_position_, counts.highest}) == kBootstrapPosition;
   if (is_first_start && counts.undamaged_count >= counts.voter_count / 2) return true;
   if (counts.peer_count > 0 && counts.recovered_count >= counts.required_count) return true;
-  // Peers that have restarted may be rolled back too, so the witnesses are asked first, and the other peers awaited.
-  if (!witnesses_) return false;
+  // Peers that have restarted may be rolled back too, so the observers are asked first, and the other peers awaited.
+  if (!observers_) return false;
   if (counts.undamaged_count == counts.peer_count) {
-    // If no member has more than the founding entry, only the witnesses can tell a new group from a lost one.
+    // If no member has more than the founding entry, only the observers can tell a new group from a lost one.
     return !is_founding_ || counts.highest > kBootstrapPosition || HasWitnessMajority();
   }
   // The silent peers and those that have restarted may be a quorum, whose last commits only the witnesses know.
   return !is_founding_ && HasTimedOut() && counts.undamaged_count >= counts.required_count && HasWitnessMajority();
 }
 
-// This member and a silent one may have been a quorum. The stores learn of a commit only later, and its gateway before
-// it acknowledges it, so every gateway must respond.
+// This member and a silent one may have been a majority.
 bool RestartRecovery::AreWitnessesSufficient(const PeerCounts& counts) const {
   const bool is_voter = counts.voter_count > counts.peer_count;
   return is_voter && !is_founding_ && HasTimedOut() && counts.reachable_count >= counts.voter_count / 2 &&
-         HasWitnessMajority() && witnesses_->silent_gateway_name.empty();
+         HasWitnessMajority() && GetMissingGatewayName().empty();
 }
 
 void RestartRecovery::UpdateFloor() {
@@ -83,7 +106,7 @@ void RestartRecovery::UpdateFloor() {
   if (AreWitnessesSufficient(counts)) lower_floor(std::max(counts.highest_reachable, lost_position_), true);
 }
 
-bool RestartRecovery::NeedsWitnesses() const {
+bool RestartRecovery::NeedsObservers() const {
   const PeerCounts counts = CountPeers();
   if (floor_) return counts.highest_reachable < *floor_;
   return HasTimedOut() || counts.undamaged_count >= counts.required_count;
@@ -91,17 +114,24 @@ bool RestartRecovery::NeedsWitnesses() const {
 
 std::string RestartRecovery::DescribeWait() const {
   const PeerCounts counts = CountPeers();
-  if (!floor_ && !is_founding_ && HasWitnessMajority() && !witnesses_->silent_gateway_name.empty()) {
+  if (!floor_ && !is_founding_ && HasWitnessMajority() && !GetMissingGatewayName().empty()) {
     return fmt::format(
         "restarted and may have lost entries that only a missing meta server or {0} knows of; start one of them, or if "
         "both are lost, run `rowan node remove {0} --force`",
-        witnesses_->silent_gateway_name);
+        GetMissingGatewayName());
+  }
+  if (const WitnessConfig& config = GetNewestWitnesses();
+      !floor_ && !is_founding_ && !witnesses_.HasQuorumResponded(config)) {
+    return fmt::format(
+        "restarted and may have lost entries: {} of the {} required peers have responded, and no majority of the "
+        "witnesses; start the missing meta servers, or the stores at {}",
+        counts.undamaged_count, counts.required_count, FormatAddresses(config));
   }
   if (!floor_) {
-    return fmt::format("{}: {} of the {} required peers and {} of {} witnesses have responded",
+    return fmt::format("{}: {} of the {} required peers and {} of {} gateways and stores have responded",
                        is_founding_ ? "starts with an empty log" : "restarted and may have lost entries",
                        counts.undamaged_count, is_founding_ ? counts.peer_count : counts.required_count,
-                       witnesses_ ? witnesses_->response_count : 0, witnesses_ ? witnesses_->witness_count : 0);
+                       observers_ ? observers_->response_count : 0, observers_ ? observers_->observer_count : 0);
   }
   const bool is_reachable = counts.highest_reachable >= *floor_;
   return fmt::format("the log ends at index {} of term {}, but index {} of term {} may be committed; {}",

@@ -39,6 +39,7 @@ Task<Status> GroupRunner::OpenStorage() {
                          runtime.GetRandom(), host_.options, config_.is_confirmed_new};
   core_ = std::make_unique<RaftCore>(std::move(core_config), std::move(recovered), runtime.metrics());
   core_->SetDesiredMembers(desired_members_);
+  core_->SetDesiredWitnesses(desired_witnesses_);
   state_ = std::make_unique<AppliedState>(std::move(store), config_);
   core_->SetNeedsSnapshot(!has_store());
   if (has_store()) {
@@ -80,7 +81,7 @@ Task<> GroupRunner::ReopenAfterFailures() {
     while (is_running()) co_await failed_.Wait();
     if (host_.runtime.Now() - open_time > kMaxReopenDelay) backoff.Reset();
     snapshot_senders_.Cancel();
-    witness_query_.Cancel();
+    for (TaskGroup* tasks : {&witness_calls_, &unanimity_timer_, &observer_query_}) tasks->Cancel();
     co_await disk_tasks_.Join();
     const Semaphore::Permit permit = co_await store_mutex_.Acquire();
     (void)co_await snapshot_receiver_.Abort();  // RemoveOlder deletes what this leaves.

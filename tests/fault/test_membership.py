@@ -1,4 +1,4 @@
-"""A node leaves only when no group and no object needs it, and a meta server with an old disk loses no write."""
+"""A node leaves only when no group and no object needs it."""
 
 import shutil
 import socket
@@ -120,99 +120,8 @@ def test_former_member_hands_over_the_only_copy_before_it_is_removed(create_clus
     assert export_content(cluster, "--io-timeout", 20) == content
 
 
-def test_old_meta_disk_waits_for_the_gateway_of_the_last_commit(create_cluster):
-    cluster = create_cluster("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
-    cluster.run("volume", "create", "files")
-    cluster.run("volume", "move", "files", "shard-3")
-    mount = cluster.mount("files", "--gateway", "gateway-0", "--no-failover")
-    (mount.path / "frame").write_bytes(b"old")
-    cluster.kill_nodes("meta-4", "meta-5")
-    roll_back = copy_disk(cluster, "meta-4")
-    cluster.start_node("meta-4")
-    cluster.start_node("meta-5")
-    cluster.wait_until_healthy()
-    with open(mount.path / "frame", "r+b", buffering=0) as file:
-        # Without the catalog, the stores do not learn of the next commit.
-        cluster.kill_nodes("meta-0", "meta-1", "meta-2", "meta-5")
-        file.write(b"new")
-    cluster.pause_node("gateway-0")
-    cluster.kill_nodes("meta-3", "meta-4")
-    roll_back()
-    for name in ["meta-0", "meta-1", "meta-2", "meta-4", "meta-5"]:
-        cluster.start_node(name)
-    assert export_content(cluster, "--gateway", "gateway-1", "--io-timeout", 8) is None
-    assert "rowan node remove gateway-0" in cluster.run("status").stdout
-    assert "only gateway-0 may know" in cluster.run("node", "remove", "gateway-0", check=False).stderr
-    cluster.resume_node("gateway-0")
-    cluster.start_node("meta-3")
-    assert export_content(cluster) == b"new"
-
-
-def read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache, loses_disk=False,
-                                                     fails_flushes=False):
-    """Returns None if the read fails."""
-    cluster = create_cluster("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
-    cluster.run("volume", "create", "files")
-    cluster.run("volume", "move", "files", "shard-3")
-    gateway_data = cluster.get_node_directory("gateway-0") / "data"
-    if fails_flushes:
-        # A regular file instead of the directory fails every flush of a commit point.
-        cluster.stop_node("gateway-0")
-        shutil.rmtree(gateway_data / "flushed-witness", ignore_errors=True)
-        (gateway_data / "flushed-witness").touch()
-        cluster.start_node("gateway-0")
-        cluster.wait_until_healthy()
-    path = cluster.mount("files", "--gateway", "gateway-0", "--no-failover").path / "frame"
-    path.write_bytes(b"old")
-    cluster.kill_nodes("meta-4", "meta-5")
-    roll_back = copy_disk(cluster, "meta-4")
-    cluster.start_node("meta-4")
-    cluster.start_node("meta-5")
-    cluster.wait_until_healthy()
-    flushed_records = {record: record.read_bytes() for record in gateway_data.glob("witness.*")}
-    with open(path, "r+b", buffering=0) as file:
-        # Without the catalog, the stores do not learn of the next commit.
-        cluster.kill_nodes("meta-0", "meta-1", "meta-2", "meta-5")
-        file.write(b"new")
-    cluster.kill_nodes("gateway-0", "meta-3", "meta-4")
-    # As if the gateway had died before its next flush.
-    for record, content in flushed_records.items():
-        record.write_bytes(content)
-    if loses_page_cache:
-        shutil.rmtree(gateway_data / "buffered-witness")
-    else:
-        # As if every flush had stalled.
-        shutil.rmtree(gateway_data / "flushed-witness")
-    if loses_disk:
-        cluster.wipe_node("gateway-0")
-    roll_back()
-    for name in ["meta-0", "meta-1", "meta-2", "meta-4", "meta-5", "gateway-0"]:
-        cluster.start_node(name)
-    return export_content(cluster, "--gateway", "gateway-1", "--io-timeout", 8)
-
-
-def test_old_meta_disk_loses_no_write_after_a_crash_of_its_gateway(create_cluster):
-    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache=False) is None
-
-
-def test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway(create_cluster):
-    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, loses_page_cache=True) is None
-
-
-@pytest.mark.xfail(reason="operator7-7: a gateway with an empty disk answers as a witness", raises=AssertionError,
-                   strict=False)
-def test_old_meta_disk_loses_no_write_after_its_gateway_has_lost_its_disk(create_cluster):
-    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, False, loses_disk=True) is None
-
-
-@pytest.mark.xfail(reason="KB3: a gateway acknowledges a commit whose point it has failed to flush",
-                   raises=AssertionError, strict=False)
-def test_old_meta_disk_loses_no_write_after_a_power_loss_of_a_gateway_whose_flushes_fail(create_cluster):
-    assert read_after_a_rollback_and_a_crash_of_the_gateway(create_cluster, True, fails_flushes=True) is None
-
-
 def test_removed_gateway_that_still_runs_acknowledges_no_write(create_cluster):
-    """No shard asks it as a witness."""
+    """No shard asks it for its commit points."""
     cluster = create_cluster("--stores", 3, "--gateways", 2)
     cluster.run("volume", "create", "files")
     confined = cluster.mount("files", "--gateway", "gateway-0", "--no-failover", "--io-timeout", 3).path
@@ -228,18 +137,6 @@ def test_removed_gateway_that_still_runs_acknowledges_no_write(create_cluster):
     (movable / "after").mkdir()
     assert cluster.find_pid("gateway-0")
     assert sorted(path.name for path in movable.iterdir()) == ["after", "before"]
-
-
-def test_shard_recovers_after_the_removal_of_a_gateway_that_was_lost_with_a_meta_server(create_cluster):
-    cluster = create_cluster("--stores", 3, "--gateways", 2)
-    cluster.run("volume", "create", "files")
-    import_content(cluster, b"saved")
-    cluster.kill_nodes("meta-0", "meta-1", "meta-2", "gateway-0")
-    cluster.start_node("meta-1")
-    cluster.start_node("meta-2")
-    wait_until(lambda: cluster.run("node", "remove", "gateway-0", "--force", check=False).returncode == 0,
-               "gateway-0 is removed")
-    assert export_content(cluster) == b"saved"
 
 
 def test_stopped_store_is_not_removed_while_a_peer_refills_from_it(create_cluster):

@@ -1,6 +1,9 @@
 #include "catalog/status/diagnosis.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "base/quantities.h"
 #include "catalog/state/catalog_commands.h"
@@ -188,6 +191,7 @@ class Diagnosis {
     } else if (group.status.voters.size() > group.info.members.size()) {
       AddProblem(kDegraded, "{} is removing a member; keep its meta servers running", name);
     }
+    CheckWitnesses(group, name);
     for (const GroupMember& member : group.info.members) {
       const NodeReport* report = observations_.FindReport(member.node);
       if (report == nullptr) continue;  // Reported as the node's problem.
@@ -201,6 +205,31 @@ class Diagnosis {
         AddProblem(kDegraded, "{} does not hear {}, which leads {}; check the network between them", member_name,
                    GetNode(leader).name, name);
       }
+    }
+  }
+
+  void CheckWitnesses(const GroupOverview& group, const std::string& name) {
+    const auto format_names = [&](const std::vector<NodeId>& stores) {
+      return fmt::to_string(
+          fmt::join(stores | std::views::transform([&](NodeId id) { return GetNode(id).name; }), ", "));
+    };
+    for (const GroupMember& member : group.info.members) {
+      const GroupStatus* status = FindGroupStatus(observations_.FindReport(member.node), group.info.id);
+      if (status == nullptr || !status->is_waiting_for_witnesses) continue;
+      return AddProblem(kUnavailable,
+                        "{} lacks a meta server and waits for its witnesses; start most of the stores {}, or all meta "
+                        "servers of cell {}",
+                        name, format_names(status->witnesses), group.info.cell);
+    }
+    if (!group.status.lacks_witnesses) return;
+    if (group.status.silent_witnesses.empty()) {
+      AddProblem(kDegraded, "{} has no witnesses yet; all meta servers of cell {} and most stores must run", name,
+                 group.info.cell);
+    } else {
+      AddProblem(kDegraded,
+                 "{} does not hear its witnesses {}, so it needs every meta server of cell {}; start those stores, or "
+                 "check their disks and links",
+                 name, format_names(group.status.silent_witnesses), group.info.cell);
     }
   }
 

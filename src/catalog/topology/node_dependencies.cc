@@ -139,6 +139,29 @@ Status NodeDependencies::CheckQuorumWithout(const NodeInfo& node, const GroupOve
   return {};
 }
 
+// While all voters run, the leader replaces a witness without its help.
+Status NodeDependencies::CheckWitnessesWithout(const NodeInfo& store, const GroupOverview& group) const {
+  const GroupId id = group.info.id;
+  const std::string name = id == kCatalogGroup ? "the catalog" : fmt::format("shard {}", id);
+  const GroupStatus& status = group.status;
+  if (!status.leader) {
+    return MakeError(ErrorCode::kBusy,
+                     "{} has no leader, and may need {} as a witness; start the meta servers of cell {}", name,
+                     store.name, group.info.cell);
+  }
+  const auto is_voting = [&](NodeId voter) { return FindVotingStatus(voter, id) != nullptr; };
+  if (std::ranges::count(status.witnesses, store.id) == 0 || std::ranges::all_of(status.voters, is_voting)) return {};
+  const size_t running_count = std::ranges::count_if(status.witnesses, [&](NodeId witness) {
+    return witness != store.id && !down_nodes_.contains(witness) &&
+           std::ranges::count(status.silent_witnesses, witness) == 0;
+  });
+  if (2 * running_count > status.witnesses.size()) return {};
+  return MakeError(ErrorCode::kBusy,
+                   "without {}, only {} of the {} witnesses of {} would be running, which needs most of them while it "
+                   "lacks a meta server",
+                   store.name, running_count, status.witnesses.size(), name);
+}
+
 Status NodeDependencies::CheckRemoval(NodeId node) const {
   const NodeStatus* leaving = FindNode(node);
   if (leaving == nullptr) return {};
@@ -156,6 +179,9 @@ Status NodeDependencies::CheckRemoval(NodeId node) const {
   for (const GroupOverview& group : status_.groups) {
     if (info.kind == NodeKind::kMeta && group.info.cell == info.cell && group.info.has_started) {
       ROWAN_RETURN_IF_ERROR(CheckQuorumWithout(info, group));
+    }
+    if (info.kind == NodeKind::kStore && group.info.has_started) {
+      ROWAN_RETURN_IF_ERROR(CheckWitnessesWithout(info, group));
     }
   }
   return {};

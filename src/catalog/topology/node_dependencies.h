@@ -31,6 +31,7 @@ class NodeDependencies {
   bool MayHaveNeededObjects(const NodeStatus& store) const;
   bool HasLeftGroup(NodeId node, const GroupOverview& group) const;
   Status CheckQuorumWithout(const NodeInfo& node, const GroupOverview& group) const;
+  Status CheckWitnessesWithout(const NodeInfo& store, const GroupOverview& group) const;
 
   const ClusterStatus& status_;
   std::set<NodeId> down_nodes_;

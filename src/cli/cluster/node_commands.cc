@@ -7,6 +7,7 @@
 #include "catalog/state/catalog_commands.h"
 #include "catalog/state/names.h"
 #include "catalog/topology/node_dependencies.h"
+#include "catalog/topology/node_monitor.h"
 #include "cli/access/authority.h"
 #include "cli/cluster/local_nodes.h"
 #include "cli/commands.h"
@@ -334,14 +335,19 @@ Status CheckObjectsAreReadable(AdminClient& admin, const ClusterStatus& status, 
   return {};
 }
 
-// A shard without a leader may need the gateway's witness record to notice an old disk (I15).
+// A shard with neither a leader nor witnesses may need the gateway's commit points to notice an old disk (I15).
 Status WaitUntilShardsHaveLeaders(AdminClient& admin, const NodeInfo& gateway) {
   PosixRuntime& runtime = admin.runtime();
   for (const TimePoint deadline = runtime.Now() + 5s;; runtime.Run(runtime.Sleep(200ms))) {
     ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
                            admin.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
-    const auto leaderless = std::ranges::find_if(
-        status.groups, [](const GroupOverview& group) { return group.info.has_started && !group.status.leader; });
+    const auto leaderless = std::ranges::find_if(status.groups, [&](const GroupOverview& group) {
+      const auto reports_witnesses = [&](const NodeStatus& node) {
+        const GroupStatus* member_status = FindGroupStatus(&node.report, group.info.id);
+        return member_status != nullptr && !member_status->witnesses.empty();
+      };
+      return group.info.has_started && !group.status.leader && std::ranges::none_of(status.nodes, reports_witnesses);
+    });
     if (leaderless == status.groups.end()) return {};
     if (runtime.Now() < deadline) continue;
     return MakeError(

@@ -1,26 +1,9 @@
 #include "meta/server/group_server.h"
 
-#include <algorithm>
-
+#include "meta/server/witness_choice.h"
 #include "meta/shard/shard_service.h"
 
 namespace rowan {
-namespace {
-
-std::vector<Witness> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes,
-                                   bool is_shard) {
-  std::vector<Witness> witnesses;
-  const auto add_witness = [&](const NodeInfo& node) {
-    const bool is_witness = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
-    if (!is_witness || node.state == NodeState::kRemoved) return;
-    witnesses.push_back({node.address, is_shard && node.kind == NodeKind::kGateway ? node.name : ""});
-  };
-  for (const auto& [id, node] : topology.nodes) add_witness(node);
-  if (topology.nodes.empty()) std::ranges::for_each(initial_nodes, add_witness);
-  return witnesses;
-}
-
-}  // namespace
 
 GroupServer::GroupServer(Runtime& runtime, LoopContext::Seed seed, MetaOptions options, Remote<SpaceReserve> reserve)
     : loop_context_(runtime, std::move(seed)),
@@ -29,7 +12,7 @@ GroupServer::GroupServer(Runtime& runtime, LoopContext::Seed seed, MetaOptions o
           runtime, context_.rpc_client, context_.rpc_server,
           {context_.cluster.self().id, context_.cluster.self().address}, options_.raft,
           [this] {
-            return ListWitnesses(context_.cluster.topology(), options_.catalog.initial_nodes, /*is_shard=*/!catalog_);
+            return ListObservers(context_.cluster.topology(), options_.catalog.initial_nodes, /*is_shard=*/!catalog_);
           },
           std::move(reserve)) {}
 
@@ -86,7 +69,9 @@ Task<> GroupServer::FollowDesiredMembers() {
   for (ClusterView& cluster = context_.cluster;; co_await cluster.topology_changed().Wait()) {
     const auto& infos = cluster.topology().groups;
     const auto found = infos.find(group_->id());
-    if (found != infos.end() && cluster.is_topology_confirmed()) group_->SetDesiredMembers(found->second.members);
+    if (found == infos.end() || !cluster.is_topology_confirmed()) continue;
+    group_->SetDesiredMembers(found->second.members);
+    group_->SetDesiredWitnesses(ChooseWitnesses(cluster.topology(), found->second));
   }
 }
 

@@ -138,6 +138,11 @@ struct MetaServer::State {
 
   void FillReport(NodeReport& report) const {
     for (const std::string& error : open_errors) report.AddProblem(Severity::kDegraded, error);
+    if (options.raft.ignores_witnesses) {
+      report.AddProblem(Severity::kDegraded,
+                        "it ignores the witnesses, so an old disk can lose writes; remove meta.ignore_witnesses from "
+                        "its settings and restart it");
+    }
     // The groups learn of freed space a little later, and act on the shortage until then.
     const auto lacks_space = [](const auto& entry) { return entry.second.report.is_disk_unwritable; };
     if (reserve.is_space_low() || std::ranges::any_of(groups, lacks_space)) {

@@ -35,11 +35,30 @@ struct Replica {
 
 using Membership = std::vector<Replica>;
 
+// A store counts as this witness only while it reports this disk (I15). DiskId() until it has answered.
+struct Witness {
+  using Format = FrozenValueFormat;
+  GroupMember store;
+  DiskId disk;
+
+  bool operator==(const Witness&) const = default;
+};
+
+// Empty before feature version 5, and until the group's leader has chosen its first witnesses.
+struct WitnessConfig {
+  using Format = FrozenValueFormat;
+  std::vector<Witness> current;
+  // The list that `current` replaces. A second entry clears it, once the first is committed.
+  std::vector<Witness> previous;
+
+  bool operator==(const WitnessConfig&) const = default;
+};
+
 struct LogEntry {
   using Format = FrozenValueFormat;
   Term term;
-  // A new leader's no-op, a command, or a membership that takes effect as soon as it is appended.
-  std::variant<Empty, Buffer, Membership> content;
+  // A new leader's no-op, a command, or a configuration that takes effect as soon as it is appended.
+  std::variant<Empty, Buffer, Membership, WitnessConfig> content;
 
   bool operator==(const LogEntry&) const = default;
 };
@@ -49,6 +68,9 @@ struct LogBase {
   using Format = StoredRecordFormat;
   LogPosition position;
   Membership membership;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  WitnessConfig witnesses;
 
   bool operator==(const LogBase&) const = default;
 };
@@ -132,6 +154,9 @@ struct RecoveryResponse {
   bool is_recovering = false;
   // The sender's log is known to have lost entries.
   bool is_damaged = false;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  WitnessConfig witnesses;
 };
 
 // One-way. It may be lost, and may be reordered across connections.

@@ -3,8 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/alternating_record.h"
 #include "cluster/loop_context.h"
+#include "cluster/worker_commit_points.h"
 #include "rpc/schema/catalog.h"
+#include "runtime/record_file.h"
 #include "runtime/synchronization.h"
 #include "simulator/simulator.h"
 
@@ -28,7 +31,8 @@ class ClusterViewTest : public testing::Test {
   Task<> RunGateway(Runtime& runtime) {
     RpcClient rpc_client(runtime);
     RpcServer rpc_server(runtime);
-    ClusterView view(runtime, rpc_client, rpc_server, {.id = NodeId(1), .name = "gateway"}, {{"catalog:1"}});
+    ClusterView view(runtime, rpc_client, rpc_server, {.id = NodeId(1), .name = "gateway", .kind = NodeKind::kGateway},
+                     {{"catalog:1"}});
     view_ = &view;
     context_.emplace(runtime, rpc_client, rpc_server, view);
     EXPECT_TRUE((co_await view.Start()).ok());
@@ -102,6 +106,32 @@ TEST_F(ClusterViewTest, WitnessRecordOnlyRisesAndSurvivesPowerLoss) {
   gateway_host_.CutPower();
   StartGateway();
   EXPECT_EQ(ReadWitnessRecord(), (CommitPoint{Term(3), LogIndex(11)}));
+}
+
+TEST_F(ClusterViewTest, FlushedCommitPointSurvivesAPowerLossAtOnce) {
+  for (uint64_t index = 1; index < 10; ++index) {
+    const CommitPoint commit_point{Term(3), LogIndex(2 * index)};
+    view_->ObserveCommitPoint(kShard, {Term(3), LogIndex(2 * index - 1)});
+    ASSERT_TRUE(simulator_.Run(view_->FlushCommitPoint(kShard, commit_point)).ok());
+    gateway_host_.CutPower();
+    StartGateway();
+    EXPECT_EQ(ReadWitnessRecord(), commit_point);
+  }
+}
+
+TEST_F(ClusterViewTest, LoadsTheCommitPointsOfTheWorkersOfVersion04) {
+  Disk& disk = gateway_host_.runtime().disk();
+  const CommitPoints flushed_points{{kShard, {Term(3), LogIndex(10)}}};
+  ASSERT_TRUE(simulator_.Run(AlternatingRecord(disk, "flushed-witness/1").Save(EncodeToString(flushed_points))).ok());
+  gateway_host_.Kill();
+  StartGateway();
+  EXPECT_EQ(ReadWitnessRecord(), flushed_points.at(kShard));
+
+  const CommitPoints buffered_points{{kShard, {Term(3), LogIndex(11)}}};
+  ASSERT_TRUE(simulator_.Run(SaveRecord(gateway_host_.runtime().disk(), "buffered-witness/0", buffered_points)).ok());
+  gateway_host_.Kill();
+  StartGateway();
+  EXPECT_EQ(ReadWitnessRecord(), buffered_points.at(kShard));
 }
 
 TEST_F(ClusterViewTest, ConcurrentMissesShareOneLookup) {

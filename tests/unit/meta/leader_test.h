@@ -54,7 +54,7 @@ class LeaderTest : public ScriptedClusterTest {
     const GroupMember self{context.cluster.self().id, kNodeAddress};
     const SpaceReserve reserve(context.runtime, "raft", /*reserve_bytes=*/0);
     RaftHost host(
-        context.runtime, context.rpc_client, context.rpc_server, self, {}, [] { return std::vector<Witness>(); },
+        context.runtime, context.rpc_client, context.rpc_server, self, {}, [] { return std::vector<Observer>(); },
         reserve.remote());
     GroupConfig config{.id = kShard, .members = {self}, .is_bootstrap = true, .is_confirmed_new = true};
     Shard shard(context, **co_await Shard::OpenGroup(host, std::move(config), {}));

@@ -120,7 +120,7 @@ TEST_P(GroupScenarioTest, IdleGroupWritesNothing) {
 }
 
 TEST_P(GroupScenarioTest, RecoversFromAPowerLossOfAllWithoutWitnesses) {
-  group_.SetWitnessesAvailable(false);
+  group_.SetStoresAvailable(false);
   for (const size_t index : {0, 1, 2}) group_.GetHost(index).CutPower();
   group_.StartAll();
   EXPECT_TRUE(group_.WaitUntil([&] { return group_.FindLeader().has_value(); }, 1200ms));

@@ -37,21 +37,28 @@ RaftOptions MakeRandomOptions(std::mt19937_64& random) {
 // Each round injects faults, of which only those of a minority lose synced data, then heals and requires convergence.
 class FaultRun {
  public:
-  FaultRun(uint64_t seed, size_t voter_count)
+  FaultRun(uint64_t seed, size_t voter_count, bool has_witnesses)
       : random_(seed),
         voter_count_(voter_count),
+        has_witnesses_(has_witnesses),
         group_(seed, voter_count, voter_count + 1, MakeRandomOptions(random_)) {}
 
   TestGroup& group() { return group_; }
 
   void Run() {
     group_.simulator().SetNetworkLatency(1ms * (1 + Draw(20)));
+    if (has_witnesses_) {
+      group_.HideCommitsFromObservers();
+      group_.SetDesiredWitnesses({0, 1, 2});
+    }
     group_.StartAll();
     Heal();
     for (int round = 0; round < 4 && !testing::Test::HasFailure(); ++round) {
       victims_ = ShuffleHosts((voter_count_ - 1) / 2);
+      if (has_witnesses_) victim_store_ = Draw(TestGroup::kStoreCount);
       for (int step = 0; step < 25; ++step) {
         InjectFault(Draw(group_.host_count()));
+        if (has_witnesses_) InjectWitnessFault();
         group_.simulator().RunFor(1ms * Draw(Draw(3) == 0 ? 1500 : 200));
       }
       Heal();
@@ -61,8 +68,10 @@ class FaultRun {
  private:
   uint64_t Draw(uint64_t bound) { return random_() % bound; }
 
-  std::vector<size_t> ShuffleHosts(size_t count) {
-    std::vector<size_t> indexes(group_.host_count());
+  std::vector<size_t> ShuffleHosts(size_t count) { return ShuffleIndexes(group_.host_count(), count); }
+
+  std::vector<size_t> ShuffleIndexes(size_t bound, size_t count) {
+    std::vector<size_t> indexes(bound);
     std::iota(indexes.begin(), indexes.end(), 0);
     std::ranges::shuffle(indexes, random_);
     indexes.resize(count);
@@ -111,6 +120,45 @@ class FaultRun {
     }
   }
 
+  void InjectWitnessFault() {
+    const std::string store_name = group_.GetStoreHost(Draw(TestGroup::kStoreCount)).name();
+    const std::string member_name = group_.GetHost(Draw(group_.host_count())).name();
+    switch (Draw(10)) {
+      case 0:
+        return group_.SetDesiredWitnesses(ShuffleIndexes(TestGroup::kStoreCount, Draw(2) == 0 ? 3 : 5));
+      case 1:
+        return group_.WipeStore(victim_store_);
+      case 2:
+        return group_.simulator().SetLinkBlocked(member_name, store_name, true);
+      case 3:
+        return group_.simulator().SetLinkBlocked(store_name, member_name, true);
+      case 4:
+        return RollBackAfterLastCommit();
+      default:
+        return;
+    }
+  }
+
+  // A victim loses the entries that it has committed with the leader, which then pauses, while other voters lag.
+  void RollBackAfterLastCommit() {
+    const size_t victim = victims_[Draw(victims_.size())];
+    const std::optional<size_t> leader = group_.FindLeader();
+    if (!leader || leader == victim) return;
+    SaveImage(victim);
+    group_.simulator().RunFor(300ms);
+    std::vector<size_t> lagging_hosts = ShuffleHosts(group_.host_count());
+    std::erase_if(lagging_hosts, [&](size_t index) { return index == victim || index == leader; });
+    lagging_hosts.resize(voter_count_ / 2);
+    for (const size_t index : lagging_hosts) group_.SetIsolated(index, true);
+    group_.simulator().RunFor(1ms * Draw(300));
+    PauseHost(*leader);
+    Stop(victim);
+    group_.GetHost(victim).RestoreDiskImage();
+    group_.Start(victim);
+    for (const size_t index : lagging_hosts) group_.SetIsolated(index, false);
+    group_.simulator().RunFor(1ms * Draw(4000));
+  }
+
   void PauseHost(size_t index) {
     if (group_.GetHost(index).is_running()) group_.GetHost(index).Pause(/*freezes_clock=*/Draw(2) == 0);
   }
@@ -146,10 +194,11 @@ class FaultRun {
     if (Draw(2) == 0) group_.Start(index);
   }
 
-  // Witnesses cover only commits that have happened (journal/disk-rollback.md). So either they are not used, or no
-  // leader still holds an acknowledgement that is about to be lost.
+  // Observers cover only commits that have happened (journal/disk-rollback.md). So without witnesses, either they are
+  // not used, or no leader still holds an acknowledgement that is about to be lost.
   void PrepareForLostEntries() {
-    if (Draw(2) == 0) return group_.SetWitnessesAvailable(false);
+    if (has_witnesses_) return;
+    if (Draw(2) == 0) return group_.SetStoresAvailable(false);
     RemoveTransientFaults();
     group_.simulator().RunFor(2s);
   }
@@ -169,7 +218,7 @@ class FaultRun {
     RemoveTransientFaults();
     group_.StartAll();
     group_.simulator().RunFor(2s);
-    group_.SetWitnessesAvailable(true);
+    group_.SetStoresAvailable(true);
     ASSERT_TRUE(group_.WaitForProgress(60s)) << group_.DescribeMembers();
     ASSERT_TRUE(group_.WaitForConvergence(60s)) << group_.DescribeMembers();
     // The last membership change is committed before the next round damages another minority.
@@ -178,12 +227,14 @@ class FaultRun {
 
   std::mt19937_64 random_;
   const size_t voter_count_;
+  const bool has_witnesses_;
   TestGroup group_;
   std::vector<size_t> victims_;
+  size_t victim_store_ = 0;
   std::set<size_t> hosts_with_image_;
 };
 
-class RandomFaultTest : public testing::TestWithParam<size_t> {};
+class RandomFaultTest : public testing::TestWithParam<std::tuple<size_t, bool>> {};
 
 TEST_P(RandomFaultTest, KeepsSafetyAndConvergesAfterHealing) {
   constexpr uint64_t kDefaultSeedCount = 40;
@@ -192,7 +243,7 @@ TEST_P(RandomFaultTest, KeepsSafetyAndConvergesAfterHealing) {
   std::map<std::string, uint64_t> event_counts;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    FaultRun run(seed, GetParam());
+    FaultRun run(seed, std::get<0>(GetParam()), std::get<1>(GetParam()));
     run.Run();
     for (const char* name : {"raft_snapshots_installed_total", "raft_witness_recoveries_total",
                              "raft_log_corruptions_total", "raft_store_rebuilds_total", "raft_storage_errors_total",
@@ -205,7 +256,11 @@ TEST_P(RandomFaultTest, KeepsSafetyAndConvergesAfterHealing) {
   for (const auto& [name, count] : event_counts) EXPECT_GT(count, 0) << name;
 }
 
-INSTANTIATE_TEST_SUITE_P(VoterCounts, RandomFaultTest, testing::Values(3, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(VoterCounts, RandomFaultTest, testing::Combine(testing::Values(3, 5), testing::Bool()),
+                         [](const auto& test) {
+                           return fmt::format("{}{}", std::get<0>(test.param),
+                                              std::get<1>(test.param) ? "WithWitnesses" : "");
+                         });
 
 }  // namespace
 }  // namespace rowan

@@ -1,4 +1,4 @@
-// Invariant I15, message by message.
+// Invariant I15, message by message, in a group without witnesses. witness_test.cc has the groups with them.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -36,8 +36,8 @@ TEST(RestartRecoveryTest, RolledBackAndLaggingMembersWaitForTheThird) {
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
   EXPECT_THAT(cluster.GetCore(2).GetBlockedReason(), HasSubstr("1 of the 2 required peers"));
 
-  ASSERT_TRUE(cluster.GetCore(2).TakeOutput().needs_witnesses);
-  cluster.GetCore(2).RecordWitnesses({3, 2, {position.term, position.index}});
+  ASSERT_TRUE(cluster.GetCore(2).TakeOutput().needs_observers);
+  cluster.GetCore(2).RecordObservers({3, 2, {position.term, position.index}});
   cluster.Tick({2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
   EXPECT_THAT(cluster.GetCore(2).GetBlockedReason(), HasSubstr("waiting for a member that has it"));
@@ -48,19 +48,19 @@ TEST(RestartRecoveryTest, RolledBackAndLaggingMembersWaitForTheThird) {
   EXPECT_EQ(cluster.GetCore(2).GetBlockedReason(), "");
 }
 
-TEST(RestartRecoveryTest, RequiresAMajorityOfTheWitnesses) {
+TEST(RestartRecoveryTest, RequiresAMajorityOfTheObservers) {
   CoreCluster cluster(3);
   cluster.Connect({2, 3});
   cluster.Restart(2);
-  cluster.GetCore(2).RecordWitnesses({4, 2});
+  cluster.GetCore(2).RecordObservers({4, 2});
   cluster.Tick({2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
-  cluster.GetCore(2).RecordWitnesses({4, 3});
+  cluster.GetCore(2).RecordObservers({4, 3});
   cluster.Tick({2, 3}, 2s);
   EXPECT_TRUE(HasLeader(cluster, {2, 3}));
 }
 
-TEST(RestartRecoveryTest, WitnessesRevealARollbackOfEveryDisk) {
+TEST(RestartRecoveryTest, ObserversRevealARollbackOfEveryDisk) {
   CoreCluster cluster(3);
   const size_t batch_count = cluster.GetNode(1).disk.size();
   const CommitPoint seen{cluster.GetCore(1).term(), cluster.Propose(1, "first")};
@@ -71,12 +71,12 @@ TEST(RestartRecoveryTest, WitnessesRevealARollbackOfEveryDisk) {
   }
   ASSERT_EQ(cluster.GetNode(1).disk.size(), batch_count);
   cluster.Deliver();
-  for (const size_t number : {1, 2, 3}) cluster.GetCore(number).RecordWitnesses({3, 1, seen});
+  for (const size_t number : {1, 2, 3}) cluster.GetCore(number).RecordObservers({3, 1, seen});
   cluster.Tick({1, 2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {1, 2, 3}));
 }
 
-TEST(RestartRecoveryTest, DetectedCorruptionOverridesStaleWitnesses) {
+TEST(RestartRecoveryTest, DetectedCorruptionOverridesStaleObservers) {
   CoreCluster cluster(3);
   cluster.Connect({1, 2});
   cluster.Propose(1, "corrupted");
@@ -85,7 +85,7 @@ TEST(RestartRecoveryTest, DetectedCorruptionOverridesStaleWitnesses) {
   disk.erase(disk.end() - 2);
   cluster.Connect({2, 3});
   cluster.Restart(2);
-  cluster.GetCore(2).RecordWitnesses({3, 3});
+  cluster.GetCore(2).RecordObservers({3, 3});
   cluster.Tick({2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
 }
@@ -170,19 +170,19 @@ TEST(RestartRecoveryTest, TwoRolledBackMembersOfFiveDoNotVouchForEachOther) {
   cluster.Propose(1, "acknowledged");
   cluster.Connect({2, 3, 4, 5});
   for (const size_t number : {2, 3}) RollBack(cluster, number, batch_count);
-  for (const size_t number : {2, 3}) cluster.GetCore(number).RecordWitnesses({3, 0});
+  for (const size_t number : {2, 3}) cluster.GetCore(number).RecordObservers({3, 0});
   cluster.Tick({2, 3, 4, 5}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3, 4, 5}));
 }
 
-TEST(RestartRecoveryTest, SecondFormattingGivesNoVoteWhateverTheWitnessesSay) {
+TEST(RestartRecoveryTest, SecondFormattingGivesNoVoteWhateverTheObserversSay) {
   CoreCluster cluster(3);
   cluster.Connect({1, 2});
   cluster.Propose(1, "acknowledged");
   cluster.Connect({2, 3});
   cluster.GetNode(2).disk.clear();
   cluster.Restart(2, /*is_bootstrap=*/true);
-  cluster.GetCore(2).RecordWitnesses({3, 3});
+  cluster.GetCore(2).RecordObservers({3, 3});
   cluster.Tick({2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
 }

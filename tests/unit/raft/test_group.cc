@@ -14,7 +14,6 @@ namespace {
 
 constexpr GroupId kGroup{7};
 constexpr uint64_t kKeyCount = 50;
-constexpr size_t kWitnessCount = 3;
 
 struct Command {
   using Format = StoredRecordFormat;
@@ -43,7 +42,9 @@ class DigestStateMachine : public StateMachine {
     EXPECT_EQ(first.command_id, command.id) << "index " << index.value();
     EXPECT_EQ(first.digest, summary_.digest) << "index " << index.value();
     EXPECT_FALSE(history_.refused_command_ids.contains(command.id));
-    if (group_ != nullptr) history_.witness_record = std::max(history_.witness_record, group_->GetCommitPoint());
+    if (group_ != nullptr) {
+      history_.observed_commit_point = std::max(history_.observed_commit_point, group_->GetCommitPoint());
+    }
     return index;
   }
 
@@ -82,10 +83,11 @@ TestGroup::TestGroup(uint64_t seed, size_t voter_count, size_t host_count, RaftO
     if (index < voter_count) initial_voters_.push_back(members_.back().identity);
   }
   desired_ = initial_voters_;
-  for (size_t index = 0; index < kWitnessCount; ++index) {
-    const std::string name = fmt::format("witness-{}", index);
-    witnesses_.push_back({name + ":1"});
-    simulator_.AddHost(name).Start([this, name](Runtime& runtime) { return RunWitness(runtime, name + ":1"); });
+  for (size_t index = 0; index < kStoreCount; ++index) {
+    const std::string name = fmt::format("store-{}", index);
+    stores_.push_back({&simulator_.AddHost(name), {NodeId(100 + index), name + ":1"}});
+    observers_.push_back({name + ":1"});
+    GetStoreHost(index).Start([this, index](Runtime& runtime) { return RunStore(runtime, index); });
   }
 }
 
@@ -106,7 +108,7 @@ Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
   SpaceReserve reserve(runtime, "raft", options_.reserve_bytes);
   TaskGroup reserve_task;
   reserve_task.Spawn(reserve.Maintain());
-  RaftHost host(runtime, client, server, member.identity, options_, [this] { return witnesses_; }, reserve.remote());
+  RaftHost host(runtime, client, server, member.identity, options_, [this] { return observers_; }, reserve.remote());
   const absl::Cleanup stop = [&] {
     server.Stop();
     member.group = nullptr;
@@ -122,21 +124,39 @@ Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
   }
   member.is_bootstrap = false;
   member.group->SetDesiredMembers(desired_);
+  member.group->SetDesiredWitnesses(desired_witnesses_);
   TaskGroup clients;
   for (int count = 0; count < 3; ++count) clients.Spawn(RunWriter(runtime, *member.group));
   for (int count = 0; count < 2; ++count) clients.Spawn(RunReader(runtime, *member.group, member.identity.node));
   co_await clients.Join();
 }
 
-Task<> TestGroup::RunWitness(Runtime& runtime, Address address) {
+Task<> TestGroup::RunStore(Runtime& runtime, size_t index) {
   RpcServer server(runtime);
   server.Register<GetWitnessRecordRequest>(
       [this](const PeerIdentity&, GetWitnessRecordRequest) -> Task<Result<CommitPoint>> {
-        if (!are_witnesses_available_) co_return MakeError(ErrorCode::kUnavailable);
-        co_return history_.witness_record;
+        if (!are_stores_available_) co_return MakeError(ErrorCode::kUnavailable);
+        co_return are_commits_observed_ ? history_.observed_commit_point : CommitPoint();
       });
-  EXPECT_TRUE(server.Listen(address).ok());
+  server.Register<WitnessRequest>([this, index](const PeerIdentity&, auto request) -> Task<Result<WitnessResponse>> {
+    if (!are_stores_available_) co_return MakeError(ErrorCode::kUnavailable);
+    co_return stores_[index].record.ApplyRequest(request, stores_[index].disk);
+  });
+  EXPECT_TRUE(server.Listen(stores_[index].identity.address).ok());
   co_await WaitQueue().Wait();
+}
+
+void TestGroup::WipeStore(size_t index) {
+  stores_[index].disk = stores_[index].disk + 1;
+  stores_[index].record = {};
+}
+
+void TestGroup::SetDesiredWitnesses(const std::vector<size_t>& store_indexes) {
+  desired_witnesses_.clear();
+  for (const size_t index : store_indexes) desired_witnesses_.push_back(stores_[index].identity);
+  for (const Member& member : members_) {
+    if (member.group != nullptr) member.group->SetDesiredWitnesses(desired_witnesses_);
+  }
 }
 
 Task<> TestGroup::RunWriter(Runtime& runtime, RaftGroup& group) {
@@ -214,7 +234,8 @@ bool TestGroup::IsConverged(size_t index, LogIndex applied_index) {
   std::vector<NodeId> expected_voters;
   for (const GroupMember& member : desired_) expected_voters.push_back(member.node);
   if (!std::ranges::is_permutation(status.voters, expected_voters) || !status.learners.empty() ||
-      !status.blocked_reason.empty() || status.applied_index < applied_index) {
+      !status.blocked_reason.empty() || status.lacks_witnesses || !status.silent_witnesses.empty() ||
+      status.applied_index < applied_index) {
     return false;
   }
   GetStateMachine(*group).ReadAllKeys();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "raft/raft_host.h"
+#include "rpc/schema/witness.h"
 #include "simulator/simulator.h"
 
 namespace rowan {
@@ -28,11 +29,13 @@ struct History {
   LogIndex acknowledged_index;
   uint64_t write_count = 0;
   uint64_t read_count = 0;
-  CommitPoint witness_record;
+  CommitPoint observed_commit_point;
 };
 
 class TestGroup {
  public:
+  static constexpr size_t kStoreCount = 5;
+
   // The first `voter_count` of `host_count` hosts found the group. None is started.
   TestGroup(uint64_t seed, size_t voter_count, size_t host_count, RaftOptions options = {});
 
@@ -48,7 +51,13 @@ class TestGroup {
   void StartAll();
   // Without load, the group only receives what the test proposes.
   void SetLoadEnabled(bool is_enabled) { is_load_enabled_ = is_enabled; }
-  void SetWitnessesAvailable(bool is_available) { are_witnesses_available_ = is_available; }
+  // Every store is an observer that sees each applied entry, and may be chosen as a witness.
+  void SetStoresAvailable(bool is_available) { are_stores_available_ = is_available; }
+  void HideCommitsFromObservers() { are_commits_observed_ = false; }
+  // The group has no witnesses without this call.
+  void SetDesiredWitnesses(const std::vector<size_t>& store_indexes);
+  SimulatedHost& GetStoreHost(size_t index) { return *stores_[index].host; }
+  void WipeStore(size_t index);
   void SetDesiredHosts(const std::vector<size_t>& indexes);
   void SetIsolated(size_t index, bool is_isolated);
 
@@ -70,8 +79,15 @@ class TestGroup {
     RaftGroup* group = nullptr;
   };
 
+  struct Store {
+    SimulatedHost* host;
+    GroupMember identity;
+    DiskId disk{1};
+    WitnessedGroup record;
+  };
+
   Task<> RunMember(Runtime& runtime, size_t index);
-  Task<> RunWitness(Runtime& runtime, Address address);
+  Task<> RunStore(Runtime& runtime, size_t index);
   Task<> RunWriter(Runtime& runtime, RaftGroup& group);
   Task<> RunReader(Runtime& runtime, RaftGroup& group, NodeId node);
   bool IsConverged(size_t index, LogIndex applied_index);
@@ -81,9 +97,12 @@ class TestGroup {
   std::vector<Member> members_;
   std::vector<GroupMember> initial_voters_;
   std::vector<GroupMember> desired_;
-  std::vector<Witness> witnesses_;
+  std::vector<Store> stores_;
+  std::vector<Observer> observers_;
+  std::vector<GroupMember> desired_witnesses_;
   bool is_load_enabled_ = true;
-  bool are_witnesses_available_ = true;
+  bool are_stores_available_ = true;
+  bool are_commits_observed_ = true;
   // Last, because its processes refer to the other members.
   Simulator simulator_;
 };
