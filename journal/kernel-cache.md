@@ -25,8 +25,6 @@ FUSE code, and their LOOKUP looks like that of a `stat`. Their modes would go un
 | The mount stops after its reply | A timeout is given only with 300 ms of the term left. | |
 | The mount stops between its check and its reply | A timer signal zeroes the timeout in the reply's buffer before the thread's next instruction. | Checking again after the write leaves a window. |
 
-`specs/kernel_cache.pml` fails without the margin, the signal, the wait or the proof of the start.
-
 One assumption cannot be removed. FUSE timeouts are relative, and start when the caller runs again, by a tick count that
 stands still during a suspend. After a pause of the whole machine, a timeout can therefore run although the lease has
 ended. A last uncached request in each call could notice that, but `stat` of a directory and `O_PATH` send none. The
@@ -47,3 +45,23 @@ of a busy machine. Rows that the cache cannot affect differed by up to 1.4x.
 
 A bug of the first version: RMDIR did not count as its thread's next request, so removing a directory whose name had
 just been cached waited for the whole term. `rm -r` fell to 137 files/s, and returned to 504 with the fix.
+
+## Names are revoked through their parent
+
+The table above assumed that a caller applies its reply within 0.4 s, or else that the mount is running. Three cases were wrong.
+
+| Case | Cause | Rule |
+|---|---|---|
+| A starved caller found a renamed directory, on a healthy mount | The acknowledgement could wait only until the lease expired. | A revocation invalidates the parent's attributes, and is acknowledged at once. The parent's GETATTR, which precedes each use of the name, waits without a limit. A lease that merely expires counts as revoked 150 ms earlier. |
+| The same with a stopped mount | The name and the parent's attributes both started their timeouts late. | They never have unapplied replies at the same time. |
+| Two hosts won one rename | The source came from the cache, so the mount saw only the target's LOOKUP. | That LOOKUP gets the alias node, so the kernel sends the RENAME. |
+| `fgetxattr` returned an old ACL while the mount was stopped | `vfs_get_acl` checks no attributes, and a stopped mount runs no timer. | An open directory keeps no ACL. A successor does not know the open directories, and keeps none at all. |
+
+A reply about an invalidated directory also waits for its old attribute timeout: the kernel marks attributes valid before it
+stores them. `FUSE_EXPIRE_ONLY` was rejected, because a revalidation sets its timeout after the notification.
+`specs/kernel_cache.pml` now lets callers be late without a limit. Its first version had a timeout of one tick, with which the
+mutation without a margin passed; two ticks expose it. The timeout and the threshold of 64 lookups are unchanged, and no speed
+was measured.
+
+Not covered: a successor waits 60 ms for its predecessor's timeouts, and knows none that start later. A thread that sleeps
+uninterruptibly counts as having applied its reply, because it may wait for a directory lock whose holder waits for it.

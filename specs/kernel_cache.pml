@@ -1,69 +1,92 @@
-/* The kernel's cache of one directory name under a mount's lease (src/fuse/live/kernel_cache.h).
+/* The kernel's cache of one name, and of its parent's attributes, under a mount's lease (src/fuse/live/kernel_cache.h).
  *
- * The mount may stop for any time between any two steps, also between its check of the lease and its reply. The kernel
- * starts the timeout when the caller runs, which is at most CALLER_DELAY after the reply.
- * Invariant: the kernel's timeout runs only while the name is unchanged (I5).
+ * The mount may stop for any time between any two steps. The kernel starts a timeout when the caller runs, which may
+ * take any time too. A path walk uses the cached name after a check of the parent's attributes, cached or requested.
+ * Invariant: a walk that begins after the name has changed does not use it (I5).
  *
  * Each mutation symbol removes a safeguard, and must violate an assertion.
  */
 #define TERM 6
-#define TIMEOUT 1
-#define CALLER_DELAY 2
+#define TIMEOUT 2
 #ifdef MUTATION_NO_MARGIN
 #define MARGIN 0
 #else
-#define MARGIN (TIMEOUT + CALLER_DELAY)
+#define MARGIN TIMEOUT
 #endif
 
 /* Times are the ticks that remain. */
-byte term = TERM, reply_deadline, caller_delay, kernel_timeout, expiry_wait;
+byte term = TERM, name_timeout, attribute_timeout;
 bool holds = true, is_revoking, is_acknowledged, has_changed;
-bool has_unwritten_reply, is_caller_waking, is_unconfirmed;
+/* The kernel's replies whose callers have yet to run. */
+bool is_name_unapplied, are_attributes_unapplied, are_attributes_discarded;
+/* What the mount knows of them. */
+bool is_name_unconfirmed, are_attributes_unconfirmed;
+byte expiry_wait, revocation_delay;
 
 #define DECREMENT(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
+
+#if defined(MUTATION_NO_EXPIRY_WAIT)
+#define MAY_HAVE_NAME is_name_unconfirmed
+#elif defined(MUTATION_TIMEOUT_FROM_REPLY)
+#define MAY_HAVE_NAME (name_timeout > 0)
+#else
+#define MAY_HAVE_NAME (is_name_unconfirmed || expiry_wait > 0)
+#endif
+
+#ifdef MUTATION_NO_REVOCATION_BEFORE_EXPIRY
+#define HAS_REVOKED_NAME (MAY_HAVE_NAME && !holds)
+#else
+#define HAS_REVOKED_NAME (MAY_HAVE_NAME && (!holds || revocation_delay == 0))
+#endif
+
+#ifdef MUTATION_BOTH_UNAPPLIED
+#define EXCLUDES(is_unconfirmed) true
+#else
+#define EXCLUDES(is_unconfirmed) !is_unconfirmed
+#endif
 
 active proctype system() {
 end:
   do
-  :: atomic { !is_caller_waking || caller_delay > 0 ->
-       DECREMENT(term); DECREMENT(reply_deadline); DECREMENT(caller_delay); DECREMENT(kernel_timeout);
-       DECREMENT(expiry_wait)
+  :: atomic {
+       DECREMENT(term); DECREMENT(name_timeout); DECREMENT(attribute_timeout); DECREMENT(expiry_wait);
+       DECREMENT(revocation_delay)
      }
 
-  /* The mount, whose one thread does nothing else between a check and its reply. */
-  :: atomic { !has_unwritten_reply && !is_revoking -> term = TERM }
-  :: atomic { !has_unwritten_reply && !is_caller_waking && holds && term > MARGIN ->
-       has_unwritten_reply = true; reply_deadline = term - MARGIN; is_unconfirmed = true
+  /* The mount. */
+  :: atomic { !is_revoking -> term = TERM }
+  :: atomic { holds && term > MARGIN && !is_name_unconfirmed && EXCLUDES(are_attributes_unconfirmed) ->
+       is_name_unapplied = true; is_name_unconfirmed = true; revocation_delay = term - MARGIN
      }
-  :: atomic { has_unwritten_reply ->
-       has_unwritten_reply = false;
-#ifdef MUTATION_NO_REPLY_DEADLINE
-       is_caller_waking = true;
-#else
-       is_caller_waking = reply_deadline > 0;
+  /* The parent's GETATTR, with or without a timeout. */
+  :: atomic { !HAS_REVOKED_NAME ->
+       assert(!has_changed || (name_timeout == 0 && !is_name_unapplied));
+       if
+       :: !are_attributes_unconfirmed && EXCLUDES(is_name_unconfirmed) ->
+          are_attributes_unapplied = true; are_attributes_unconfirmed = true; are_attributes_discarded = false
+       :: skip
+       fi
+     }
+  /* A caller's next request, or its state in /proc. */
+  :: atomic { is_name_unconfirmed && !is_name_unapplied -> is_name_unconfirmed = false; expiry_wait = TIMEOUT }
+  :: atomic { are_attributes_unconfirmed && !are_attributes_unapplied -> are_attributes_unconfirmed = false }
+  :: atomic { is_revoking && holds ->
+#ifndef MUTATION_NO_INVALIDATION
+       attribute_timeout = 0; are_attributes_discarded = true;
 #endif
-       caller_delay = CALLER_DELAY; reply_deadline = 0
+       holds = false; is_acknowledged = true
      }
-  /* The caller's next request. */
-  :: atomic { !has_unwritten_reply && is_unconfirmed && !is_caller_waking ->
-       is_unconfirmed = false; expiry_wait = TIMEOUT
-     }
-  :: atomic { !has_unwritten_reply && is_revoking -> holds = false }
-#if defined(MUTATION_NO_EXPIRY_WAIT)
-  :: atomic { !holds && !is_unconfirmed -> is_acknowledged = true }
-#elif defined(MUTATION_TIMEOUT_FROM_REPLY)
-  :: atomic { !holds && kernel_timeout == 0 -> is_acknowledged = true }
-#else
-  :: atomic { !holds && !is_unconfirmed && expiry_wait == 0 -> is_acknowledged = true }
-#endif
 
   /* The kernel. */
-  :: atomic { is_caller_waking -> is_caller_waking = false; caller_delay = 0; kernel_timeout = TIMEOUT }
+  :: atomic { is_name_unapplied -> is_name_unapplied = false; name_timeout = TIMEOUT }
+  :: atomic { are_attributes_unapplied ->
+       are_attributes_unapplied = false; attribute_timeout = (are_attributes_discarded -> 0 : TIMEOUT)
+     }
 
-  /* Another host's change. */
+  /* Another host's change. It sends no revocation for a lease that has expired. */
   :: atomic { is_revoking = true }
   :: atomic { is_revoking && (is_acknowledged || term == 0) -> has_changed = true }
 
-  :: atomic { assert(kernel_timeout == 0 || !has_changed) }
+  :: atomic { assert(!has_changed || name_timeout == 0 || attribute_timeout == 0) }
   od
 }

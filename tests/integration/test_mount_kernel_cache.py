@@ -7,10 +7,12 @@ import os
 import signal
 import stat
 import threading
+import time
 
 import pytest
 
-from mount_support import acquire_leases, requires_root, run_as_user
+from lock_support import pause_mount
+from mount_support import acquire_leases, requires_root, run, run_as_user
 
 # Above the number of lookups after which the kernel caches a name.
 WALK_COUNT = 200
@@ -126,3 +128,52 @@ def test_paused_mount_does_not_answer_from_the_kernel(clients):
                 os.kill(reader.get_pid(), signal.SIGCONT)
             assert not exists.result()
             assert not (reader.path / name).exists()
+
+
+def try_rename(root, index):
+    try:
+        os.rename(f"{root}/queued-{index}", f"{root}/claimed-{index}")
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def test_only_one_host_wins_the_rename_of_a_cached_directory(clients):
+    other, client = clients
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        for index in range(5):
+            (other.path / f"queued-{index}").mkdir()
+            make_cached(client.path / f"queued-{index}")
+            process_id = client.get_pid()
+            time.sleep(0.025)
+            executor.submit(os.stat, client.path / f"queued-{index}").result()  # Starts new timeouts.
+            os.kill(process_id, signal.SIGSTOP)
+            try:
+                has_won = executor.submit(try_rename, client.path, index)
+                concurrent.futures.wait([has_won], timeout=0.05)
+                has_other_won = try_rename(other.path, index)
+            finally:
+                os.kill(process_id, signal.SIGCONT)
+            assert has_won.result() != has_other_won
+
+
+@requires_root
+def test_paused_mount_shows_no_old_acl_through_a_descriptor(clients):
+    writer, reader = clients
+    (writer.path / "directory").mkdir()
+    run("setfacl", "-m", "u:1000:rx", writer.path / "directory")
+    descriptor = os.open(reader.path / "directory", os.O_RDONLY)
+    try:
+        def read_acl():
+            return os.getxattr(descriptor, "system.posix_acl_access")
+
+        acquire_leases(lambda: (os.fstat(descriptor), read_acl()))
+        old_acl = read_acl()
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            with pause_mount(reader):
+                run("setfacl", "-m", "u:1000:-", writer.path / "directory")
+                acl = executor.submit(read_acl)
+                concurrent.futures.wait([acl], timeout=0.2)
+            assert acl.result() != old_acl
+    finally:
+        os.close(descriptor)

@@ -316,3 +316,10 @@ def check_calls_find_new_targets(root, other_host_root):
         create_target(target)
         assert call_as(user, directory, lambda: call("target")) == expected_errno, index
         assert target.is_dir() or target.read_text() == ("old" if expected_errno else ""), index
+
+
+def test_nfs4_acl_is_refused_because_it_would_not_be_enforced(mounts):
+    (mounts[0] / "script").touch()
+    with expect_errno(errno.EOPNOTSUPP):
+        os.setxattr(mounts[0] / "script", "system.nfs4_acl", bytes(4))
+    assert not os.listxattr(mounts[1] / "script")

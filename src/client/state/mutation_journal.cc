@@ -103,6 +103,14 @@ void MutationJournal::FinishRequest(uint64_t request_id) {
   }
 }
 
+bool MutationJournal::HasCommittedMutation(uint64_t request_id) const {
+  const auto [begin, end] = entries_.equal_range(request_id);
+  return std::any_of(begin, end, [](const auto& stored) {
+    const Entry& entry = stored.second.entry;
+    return entry.result && entry.result->ok();
+  });
+}
+
 bool MutationJournal::HasInheritedMutation() const {
   if (inherited_count_ == 0) return false;
   const auto [begin, end] = entries_.equal_range(current_task_context);

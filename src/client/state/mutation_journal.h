@@ -51,6 +51,7 @@ class MutationJournal {
   // For the source of the requests. Set the filter once it knows the requests that will be repeated.
   void SetRequestFilter(std::function<bool(uint64_t request_id)> is_unanswered);
   bool HasEntries(uint64_t request_id) const { return entries_.contains(request_id); }
+  bool HasCommittedMutation(uint64_t request_id) const;
   // Call it only once the request cannot be repeated any more.
   void FinishRequest(uint64_t request_id);
 

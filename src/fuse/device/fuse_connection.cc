@@ -190,6 +190,13 @@ Task<Status> FuseConnection::RunInterruptibly(Task<Status> wait) {
   co_return status;
 }
 
+// The Session settles a mutation that is cancelled before its result. After the result, only the handler can.
+bool FuseConnection::MayCancelCurrentHandler() const {
+  const Request& request = requests_.at(current_task_context);
+  const MutationJournal* const journal = file_system_->FindMutationJournal(request.header.nodeid);
+  return request.is_interruptible || journal == nullptr || !journal->HasCommittedMutation(request.header.unique);
+}
+
 Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
   const fuse_in_header& header = requests_.at(current_task_context).header;
   const bool may_precede_unmount =
@@ -217,6 +224,7 @@ Task<> FuseConnection::RunHandler(fuse_req_t request, RequestKind kind, Task<Sta
     const int error =
         state.is_interruptible ? EINTR : SelectInterruptError(kind, signals, runtime().Now() - state.start_time);
     if (error == 0 || (!HasFatalSignal(signals) && co_await MayBePageFault()) || status) continue;
+    if (!MayCancelCurrentHandler()) continue;
     // A LOOKUP that fails with EIO would make the kernel drop its name.
     fuse_reply_err(request, requests_.at(current_task_context).header.opcode == FUSE_LOOKUP ? EINTR : error);
     co_return;

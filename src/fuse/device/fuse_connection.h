@@ -2,7 +2,8 @@
 // and encodes the replies. DeviceConnection completes it for /dev/fuse, and the tests' SimulatedKernel for a model.
 //
 // A handler either replies and returns success without suspending in between, or returns an error, which the connection
-// sends. A handler may be cancelled at any suspension, by a signal to its caller or by the end of the connection.
+// sends. A handler may be cancelled at any suspension, by the end of the connection. A signal to its caller cancels it
+// only until one of its mutations has committed, so that no step between a commit and its reply is ever omitted.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -133,6 +134,7 @@ class FuseConnection : public Kernel {
   static ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* connection);
   // Whether the current request may be the READ of a page fault, which cannot fail with EINTR.
   Task<bool> MayBePageFault();
+  bool MayCancelCurrentHandler() const;
   Task<> RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
 
   RetainedMemory& memory_;

@@ -1,7 +1,5 @@
 #include "fuse/live/kernel_cache.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "fuse/device/replies.h"
@@ -12,17 +10,21 @@ namespace rowan {
 namespace {
 
 constexpr Duration kTimeout = 10ms;
-// Covers kTimeout, its rounding to timer ticks, and the delay until the caller runs and starts it.
+// A reply gets a timeout only with this much of its lease left, and that timeout is revoked with half as much left.
 constexpr Duration kTermMargin = 300ms;
-// Renaming or removing a cached name waits for its timeout, so it is cached only once its lookups have cost as much.
+constexpr Duration kSweepInterval = 100ms;
+// The CPU time after which a running thread has applied its reply.
+constexpr Duration kApplyRunTime = 2ms;
+constexpr Duration kInheritedTimeoutLimit = 60ms;
+// A change of a cached name delays the walks through its parent, so it is cached only once its lookups have cost as
+// much.
 constexpr size_t kMinLookupCount = 64;
 constexpr Duration kMaxLookupInterval = 50ms;
-constexpr Duration kRecordLifetime = 5s;
 constexpr Duration kBypassDuration = 1s;
 constexpr size_t kMaxRecordCount = 64 * 1024;
 
 // The kernel rounds a timeout up to ticks, and includes the last tick. The coarse clock advances after its tick count.
-Duration GetNameExpiry() {
+Duration GetExpiryOfAppliedReply() {
   static const Duration kTick = ReadClock(CLOCK_MONOTONIC_COARSE, clock_getres);
   return ReadClock(CLOCK_MONOTONIC) + kTimeout + 2 * kTick;
 }
@@ -31,146 +33,212 @@ Duration GetNameExpiry() {
 
 KernelCache::KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& reader, bool is_enabled,
                          ExternalCache& open_inodes)
-    : connection_(connection), nodes_(nodes), reader_(reader), is_enabled_(is_enabled), open_inodes_(open_inodes) {
+    : connection_(connection),
+      nodes_(nodes),
+      reader_(reader),
+      is_enabled_(is_enabled),
+      is_successor_(connection.is_resuming()),
+      start_time_(connection.runtime().Now()),
+      open_inodes_(open_inodes),
+      name_uses_(kMaxRecordCount),
+      cached_names_(kMaxRecordCount) {
   reader_.SetExternalCache(this);
+  if (is_enabled_) sweeps_.Spawn(RunSweeps());
 }
 
-KernelCache::~KernelCache() { reader_.SetExternalCache(nullptr); }
+KernelCache::~KernelCache() {
+  reader_.SetExternalCache(nullptr);
+  RevokeKey(kAllLeaseKeys);
+}
 
-std::optional<LeasedAttributes> KernelCache::FindDirectory(const Query& query) {
-  if (!is_enabled_) return std::nullopt;
+// A notification reaches no alias of a directory.
+std::optional<LeasedAttributes> KernelCache::FindCacheable(InodeId directory, const Query& query) {
+  if (!is_enabled_ || connection_.GetCurrentNode() != nodes_.GetNode(directory)) return std::nullopt;
   std::optional<LeasedAttributes> found = reader_.FindLeasedAttributes(query);
   const bool is_cacheable =
       found && S_ISDIR(found->attributes.mode) && connection_.runtime().Now() < found->expiry_time - kTermMargin;
   return is_cacheable ? found : std::nullopt;
 }
 
-KernelCache::Record* KernelCache::UseRecord(LeaseKey key) {
-  const TimePoint now = connection_.runtime().Now();
-  if (now >= next_sweep_time_) {
-    next_sweep_time_ = now + kRecordLifetime;
-    absl::erase_if(records_, [&](const auto& entry) { return entry.second.use_time + kRecordLifetime < now; });
-    absl::erase_if(unconfirmed_names_, [&](const auto& entry) { return entry.second.expiry_time < now; });
+KernelCache::Directory* KernelCache::UseDirectory(InodeId directory) {
+  return directories_.size() < kMaxRecordCount || directories_.contains(directory) ? &directories_[directory] : nullptr;
+}
+
+bool KernelCache::TryAddTimeout(pid_t thread_id, InodeId inode, Subject subject, LeaseKey key, TimePoint lease_expiry) {
+  Directory* const directory = UseDirectory(inode);
+  if (directory == nullptr || connection_.runtime().Now() < directory->bypass_end_time || HasRevokedTimeouts(inode)) {
+    return false;
   }
-  if (records_.size() >= kMaxRecordCount && !records_.contains(key)) return nullptr;
-  Record& record = records_[key];
-  record.use_time = now;
-  return &record;
+  const auto conflicts = [subject](const auto& other) { return other->subject != subject && !other->expiry; };
+  // Without the thread's state, nothing would show that it has applied the reply.
+  if (std::ranges::any_of(directory->timeouts, conflicts) || !connection_.inspector().FindRunTime(thread_id)) {
+    return false;
+  }
+  last_timeouts_[thread_id] = directory->timeouts.emplace_back(
+      std::make_shared<Timeout>(Timeout{subject, key, lease_expiry - kTermMargin / 2, connection_.WatchCurrentReply(),
+                                        ThreadProgress(thread_id, kApplyRunTime)}));
+  directories_by_key_[key] = inode;
+  connection_.SetReplyDeadline(lease_expiry - kTermMargin, subject == Subject::kName
+                                                               ? offsetof(fuse_entry_out, entry_valid_nsec)
+                                                               : offsetof(fuse_attr_out, attr_valid_nsec));
+  return true;
 }
 
 // The attributes get no timeout here: a notification could precede the kernel's creation of the inode, and miss it.
 bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
-  const pid_t thread = fuse_req_ctx(request)->pid;  // 0 if it is outside this process's namespace.
-  const std::optional<LeasedAttributes> directory = FindDirectory(lookup);
-  Record* record = directory && thread != 0 ? UseRecord(directory->keys.entry) : nullptr;
-  if (record == nullptr) return false;
-  if (std::exchange(record->lookup_time, record->use_time) + kMaxLookupInterval < record->use_time) {
-    record->lookup_count = 0;
+  const std::optional<LeasedAttributes> found = FindCacheable(lookup.directory, lookup);
+  if (!found) return false;
+  const LeaseKey key = found->keys.entry;
+  const TimePoint now = connection_.runtime().Now();
+  NameUse* use = name_uses_.Find(key);
+  if (use == nullptr || use->lookup_time + kMaxLookupInterval < now) use = &name_uses_.Insert(key, {});
+  use->lookup_time = now;
+  if (++use->lookup_count < kMinLookupCount ||
+      !TryAddTimeout(fuse_req_ctx(request)->pid, lookup.directory, Subject::kName, key, found->expiry_time)) {
+    return false;
   }
-  if (++record->lookup_count < kMinLookupCount || expiry_wait_count_ > 0) return false;
-  record->has_cached_name = true;
-  unconfirmed_names_[thread] = {directory->keys.entry, directory->expiry_time};
-  fuse_entry_param entry = MakeEntry(directory->attributes, nodes_.GetNode(directory->attributes.inode), 0);
+  const InodeId inode = found->attributes.inode;
+  if (const CachedName* last = cached_names_.Find(inode);
+      last == nullptr || last->parent != lookup.directory || last->name != lookup.name) {
+    cached_names_.Insert(inode, {lookup.directory, lookup.name, /*has_had_other_name=*/last != nullptr});
+  }
+  fuse_entry_param entry = MakeEntry(found->attributes, nodes_.GetNode(inode), 0);
   entry.entry_timeout = ConvertToSeconds(kTimeout);
-  connection_.SetReplyDeadline(directory->expiry_time - kTermMargin, offsetof(fuse_entry_out, entry_valid_nsec));
   return ReplyEntry(request, entry).ok();
 }
 
 bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
-  const std::optional<LeasedAttributes> directory = FindDirectory(GetAttributesQuery{inode});
-  Record* record = directory ? UseRecord(directory->keys.subject) : nullptr;
-  if (record == nullptr || record->use_time < record->bypass_end_time) return false;
-  record->cached_inode = inode;
-  connection_.SetReplyDeadline(directory->expiry_time - kTermMargin, offsetof(fuse_attr_out, attr_valid_nsec));
-  return ReplyAttributes(request, directory->attributes, nodes_.GetNode(inode), ConvertToSeconds(kTimeout)).ok();
+  const std::optional<LeasedAttributes> found = FindCacheable(inode, GetAttributesQuery{inode});
+  return found &&
+         TryAddTimeout(fuse_req_ctx(request)->pid, inode, Subject::kAttributes, found->keys.subject,
+                       found->expiry_time) &&
+         ReplyAttributes(request, found->attributes, nodes_.GetNode(inode), ConvertToSeconds(kTimeout)).ok();
 }
 
 bool KernelCache::TryKeepAcl(InodeId inode) {
-  const std::optional<LeasedAttributes> directory = FindDirectory(GetAttributesQuery{inode});
-  Record* record = directory && acl_timers_.size() < kMaxRecordCount ? UseRecord(directory->keys.subject) : nullptr;
-  if (record == nullptr) return false;
-  record->cached_inode = inode;
-  acl_timers_.Spawn(DropAclAfterTimeout(inode));
+  if (is_successor_ || handle_counts_.contains(inode)) return false;
+  const std::optional<LeasedAttributes> found = FindCacheable(inode, GetAttributesQuery{inode});
+  Directory* const directory = found ? UseDirectory(inode) : nullptr;
+  if (directory == nullptr) return false;
+  directory->has_cached_acl = true;
+  directories_by_key_[found->keys.subject] = inode;
   return true;
 }
 
-// The kernel gives an ACL no timeout of its own.
-Task<> KernelCache::DropAclAfterTimeout(InodeId inode) {
-  co_await connection_.runtime().Sleep(kTermMargin / 2);
-  connection_.InvalidateAttributes(nodes_.GetNode(inode));
+void KernelCache::AddDirectoryHandle(InodeId inode) {
+  if (!is_enabled_) return;
+  ++handle_counts_[inode];
+  const auto found = directories_.find(inode);
+  if (found != directories_.end() && found->second.has_cached_acl) InvalidateDirectory(inode, found->second);
+}
+
+void KernelCache::RemoveDirectoryHandle(InodeId inode) {
+  const auto found = handle_counts_.find(inode);
+  if (found != handle_counts_.end() && --found->second == 0) handle_counts_.erase(found);
 }
 
 void KernelCache::RecordRequest(fuse_req_t request) {
-  const auto name = unconfirmed_names_.extract(fuse_req_ctx(request)->pid);
-  if (name.empty()) return;
-  if (const auto found = records_.find(name.mapped().key); found != records_.end()) {
-    found->second.name_expiry = GetNameExpiry();
-  }
+  const auto entry = last_timeouts_.extract(fuse_req_ctx(request)->pid);
+  const std::shared_ptr<Timeout> timeout = entry.empty() ? nullptr : entry.mapped().lock();
+  if (timeout && !timeout->expiry) timeout->expiry = GetExpiryOfAppliedReply();
 }
 
-void KernelCache::Bypass(InodeId directory) {
-  if (Record* record = UseRecord(GetContentKey(reader_.view().volume, directory))) {
-    DropAttributes(*record);
-    record->bypass_end_time = record->use_time + kBypassDuration;
+void KernelCache::RemoveExpiredTimeouts(Directory& directory) {
+  for (const std::shared_ptr<Timeout>& timeout : directory.timeouts) {
+    if (timeout->expiry || !timeout->reply->is_written) continue;
+    ThreadProgress& progress = timeout->progress;
+    if (progress.HasAdvanced(connection_.inspector().FindRunTime(progress.thread_id())).value_or(false)) {
+      timeout->expiry = GetExpiryOfAppliedReply();
+    }
   }
-}
-
-// The kernel also discards the reply to any GETATTR that it sent before the notification.
-void KernelCache::DropAttributes(Record& record) {
-  if (const InodeId inode = std::exchange(record.cached_inode, {})) {
-    connection_.InvalidateAttributes(nodes_.GetNode(inode));
-  }
-}
-
-bool KernelCache::MayHaveName(LeaseKey key) const {
-  const auto is_unexpired = [now = ReadClock(CLOCK_MONOTONIC_COARSE)](const auto& entry) {
-    return now <= entry.second.name_expiry;
-  };
-  if (key == kAllLeaseKeys) {
-    if (std::ranges::any_of(records_, is_unexpired)) return true;
-  } else if (const auto found = records_.find(key); found == records_.end() || !found->second.has_cached_name) {
-    return false;
-  } else if (is_unexpired(*found)) {
-    return true;
-  }
-  return std::ranges::any_of(unconfirmed_names_, [&, now = connection_.runtime().Now()](const auto& entry) {
-    return (key == kAllLeaseKeys || entry.second.key == key) && now < entry.second.expiry_time;
+  std::erase_if(directory.timeouts, [now = ReadClock(CLOCK_MONOTONIC_COARSE)](const auto& timeout) {
+    return timeout->expiry && now > *timeout->expiry;
   });
 }
 
-bool KernelCache::TryDrop(LeaseKey key) { return TryDropRecord(key) && open_inodes_.TryDrop(key); }
+bool KernelCache::HasRevokedTimeouts(InodeId inode) {
+  const TimePoint now = connection_.runtime().Now();
+  if (is_enabled_ && is_successor_ && now < start_time_ + kInheritedTimeoutLimit) return true;
+  const auto found = directories_.find(inode);
+  if (found == directories_.end()) return false;
+  RemoveExpiredTimeouts(found->second);
+  return std::ranges::any_of(found->second.timeouts,
+                             [now](const auto& timeout) { return now >= timeout->revocation_time; });
+}
 
-bool KernelCache::TryDropRecord(LeaseKey key) {
+Task<> KernelCache::WaitForRevokedTimeouts(InodeId directory) {
+  while (is_enabled_ && HasRevokedTimeouts(directory)) {
+    co_await connection_.runtime().Sleep(ThreadProgress::kPollInterval);
+  }
+}
+
+Task<bool> KernelCache::MayBeTargetOfCachedSource(pid_t thread_id, LookupQuery lookup, InodeId directory) {
+  const CachedName* const last = cached_names_.Find(directory);
+  if (last == nullptr) co_return false;
+  const bool is_other_name = last->parent != lookup.directory || last->name != lookup.name;
+  if (!is_other_name && !last->has_had_other_name) co_return false;
+  // The kernel moves its entry to this name, and an unapplied reply would then give it a timeout.
+  if (is_other_name) co_await WaitForRevokedTimeouts(last->parent);
+  const RequestOrigin origin = co_await connection_.inspector().FindRequestOrigin(thread_id);
+  if (origin.is_known) co_return origin.is_of_renamed_entry&& origin.is_first_lookup;
+  const CallKind call = (co_await connection_.inspector().FindSystemCall(thread_id, WaitingRequest::kPathWalk)).kind;
+  co_return is_other_name && (call == CallKind::kRename || call == CallKind::kUnknown);
+}
+
+void KernelCache::Bypass(InodeId inode) {
+  if (Directory* const directory = is_enabled_ ? UseDirectory(inode) : nullptr) {
+    InvalidateDirectory(inode, *directory);
+    directory->bypass_end_time = connection_.runtime().Now() + kBypassDuration;
+  }
+}
+
+void KernelCache::InvalidateDirectory(InodeId inode, Directory& directory) {
+  directory.has_cached_acl = false;
+  connection_.InvalidateAttributes(nodes_.GetNode(inode));
+}
+
+void KernelCache::RevokeTimeouts(InodeId inode, Directory& directory, LeaseKey key) {
+  for (const std::shared_ptr<Timeout>& timeout : directory.timeouts) {
+    if (key == kAllLeaseKeys || timeout->key == key) timeout->revocation_time = TimePoint::min();
+  }
+  InvalidateDirectory(inode, directory);
+}
+
+void KernelCache::RevokeKey(LeaseKey key) {
   if (key == kAllLeaseKeys) {
-    for (auto& [record_key, record] : records_) DropAttributes(record);
-    return !MayHaveName(key);
+    for (auto& [inode, directory] : directories_) RevokeTimeouts(inode, directory, key);
+    return;
   }
-  const auto found = records_.find(key);
-  if (found == records_.end()) return true;
-  DropAttributes(found->second);
-  if (MayHaveName(key)) return false;
-  found->second.lookup_count = 0;
-  found->second.has_cached_name = false;
-  return true;
+  name_uses_.Erase(key);
+  const auto entry = directories_by_key_.extract(key);
+  const auto found = entry.empty() ? directories_.end() : directories_.find(entry.mapped());
+  if (found != directories_.end()) RevokeTimeouts(found->first, found->second, key);
 }
 
-// Not a coroutine: the attributes are dropped before this returns.
-Task<> KernelCache::Drop(std::vector<LeaseKey> keys) {
-  Task<> refresh = open_inodes_.Drop(keys);
-  std::erase_if(keys, [this](LeaseKey key) { return TryDropRecord(key); });
-  return WaitForExpiry(std::move(keys), std::move(refresh));
-}
-
-Task<> KernelCache::WaitForExpiry(std::vector<LeaseKey> keys, Task<> refresh) {
-  {
-    // A key may be leased again meanwhile, and new timeouts would prolong the wait.
-    ++expiry_wait_count_;
-    const absl::Cleanup finish = [this] { --expiry_wait_count_; };
-    for (const LeaseKey key : keys) {
-      while (!TryDropRecord(key)) co_await connection_.runtime().Sleep(1ms);
+// The kernel gives an ACL no timeout, and a late timeout of attributes could outlast its lease.
+Task<> KernelCache::RunSweeps() {
+  while (true) {
+    co_await connection_.runtime().Sleep(kSweepInterval);
+    for (auto& [inode, directory] : directories_) {
+      if (HasRevokedTimeouts(inode) || directory.has_cached_acl) InvalidateDirectory(inode, directory);
     }
+    std::erase_if(directories_, [now = connection_.runtime().Now()](const auto& entry) {
+      return entry.second.timeouts.empty() && now >= entry.second.bypass_end_time;
+    });
+    absl::erase_if(directories_by_key_, [this](const auto& entry) { return !directories_.contains(entry.second); });
+    absl::erase_if(last_timeouts_, [](const auto& entry) { return entry.second.expired(); });
   }
-  co_await refresh;
+}
+
+bool KernelCache::TryDrop(LeaseKey key) {
+  RevokeKey(key);
+  return open_inodes_.TryDrop(key);
+}
+
+// Not a coroutine: the attributes are invalidated before this returns.
+Task<> KernelCache::Drop(std::vector<LeaseKey> keys) {
+  for (const LeaseKey key : keys) RevokeKey(key);
+  return open_inodes_.Drop(std::move(keys));
 }
 
 }  // namespace rowan

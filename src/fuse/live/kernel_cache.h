@@ -1,17 +1,27 @@
 // Lets the kernel cache the leased directories of a live volume for a few milliseconds, so that a path walk costs no
 // request per component. Files and absent names are never cached: every call on one reaches the mount.
 //
-// It is an option, because the kernel starts a timeout only when the caller runs, which is assumed to be within 0.4 s.
+// The kernel starts a timeout only when the caller runs again, which can take any time. Until then the reply is
+// *unapplied*. But the kernel checks a directory's attributes before it uses a name in it, which gives these rules:
 //
-// A timeout is given only while the lease is far from its expiry, so it ends first even if this process stops.
-// A revocation completes only when the kernel has dropped the directory: its attributes by a notification, and its name
-// by expiry, because a notification for a name waits for the directory's lock, which the revoking change may hold.
-// journal/kernel-cache.md has the argument.
+//   1. A timeout is revoked with its lease, or shortly before that lease expires. A revocation invalidates the
+//      attributes of the directory, which for a name is its parent, and is acknowledged at once.
+//   2. Each reply with the attributes of a directory waits until its revoked timeouts have been applied and have
+//   expired.
+//   3. A directory's attributes and a name in it never have unapplied timeouts at the same time. So one of the two has
+//      expired when a lease of a stopped mount does.
+//   4. The kernel keeps no ACL of an open directory, because `fgetxattr` checks no attributes.
+//
+// journal/kernel-cache.md has the argument, and specs/kernel_cache.pml the model.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
+#include "base/lru_cache.h"
 #include "client/read/view_reader.h"
+#include "fuse/caller/thread_progress.h"
 #include "fuse/device/fuse_connection.h"
 #include "fuse/live/node_map.h"
 
@@ -29,8 +39,15 @@ class KernelCache final : public ExternalCache {
   bool TryReplyAttributes(fuse_req_t request, InodeId inode);
   // Returns true if the kernel may keep the ACL of `inode`, which is then dropped within the lease's term.
   bool TryKeepAcl(InodeId inode);
-  // For a request that its thread waits for. That thread has started the timeout of its previous reply.
+  void AddDirectoryHandle(InodeId directory);
+  void RemoveDirectoryHandle(InodeId directory);
+  // For a request that its thread waits for. That thread has applied its previous reply.
   void RecordRequest(fuse_req_t request);
+  // Rule 2. It returns at once for an inode that has had no timeout.
+  Task<> WaitForRevokedTimeouts(InodeId directory);
+  // Whether `lookup`, which has found `directory`, may be that of a rename's target whose source came from the kernel's
+  // cache. The kernel would find one inode under both names, and return success without a request.
+  Task<bool> MayBeTargetOfCachedSource(pid_t thread_id, LookupQuery lookup, InodeId directory);
   // Makes every path walk through `directory` send a GETATTR, for the next second.
   void Bypass(InodeId directory);
 
@@ -38,41 +55,60 @@ class KernelCache final : public ExternalCache {
   Task<> Drop(std::vector<LeaseKey> keys) override;
 
  private:
-  // Of a directory's attributes, or of a name.
-  struct Record {
-    TimePoint use_time;
-    InodeId cached_inode;  // Set while the kernel may have its attributes.
+  enum class Subject : uint8_t { kName, kAttributes };
+  // Of one reply.
+  struct Timeout {
+    Subject subject;
+    LeaseKey key;
+    TimePoint revocation_time;
+    std::shared_ptr<const WatchedReply> reply;
+    ThreadProgress progress;
+    std::optional<Duration> expiry;  // On CLOCK_MONOTONIC. Empty while the reply is unapplied.
+  };
+  struct Directory {
+    std::vector<std::shared_ptr<Timeout>> timeouts;  // Of its attributes, and of the names in it.
+    bool has_cached_acl = false;
     TimePoint bypass_end_time = TimePoint::min();
+  };
+  struct NameUse {
     TimePoint lookup_time;
     size_t lookup_count = 0;  // Since the last pause between lookups.
-    bool has_cached_name = false;
-    Duration name_expiry{};  // On CLOCK_MONOTONIC.
   };
-  // A name whose timeout starts when its thread wakes up, which has not been observed yet.
-  struct UnconfirmedName {
-    LeaseKey key;
-    TimePoint expiry_time;
+  // The last name of a directory that has had a timeout.
+  struct CachedName {
+    InodeId parent;
+    std::string name;
+    bool has_had_other_name = false;
   };
 
-  std::optional<LeasedAttributes> FindDirectory(const Query& query);
+  // Empty unless the request is for the usual node of `directory`, and the answer to `query` is a leased directory.
+  std::optional<LeasedAttributes> FindCacheable(InodeId directory, const Query& query);
   // Null if there are too many.
-  Record* UseRecord(LeaseKey key);
-  void DropAttributes(Record& record);
-  Task<> DropAclAfterTimeout(InodeId inode);
-  bool MayHaveName(LeaseKey key) const;
-  bool TryDropRecord(LeaseKey key);
-  Task<> WaitForExpiry(std::vector<LeaseKey> keys, Task<> refresh);
+  Directory* UseDirectory(InodeId directory);
+  bool TryAddTimeout(pid_t thread_id, InodeId directory, Subject subject, LeaseKey key, TimePoint lease_expiry);
+  void RemoveExpiredTimeouts(Directory& directory);
+  bool HasRevokedTimeouts(InodeId directory);
+  void RevokeTimeouts(InodeId inode, Directory& directory, LeaseKey key);
+  void RevokeKey(LeaseKey key);
+  // The kernel also discards the reply to any GETATTR that it sent before the notification.
+  void InvalidateDirectory(InodeId inode, Directory& directory);
+  Task<> RunSweeps();
 
   FuseConnection& connection_;
   const NodeMap nodes_;
   ViewReader& reader_;
-  bool is_enabled_;
+  const bool is_enabled_;
+  // A successor knows neither the timeouts nor the open directories of its predecessor.
+  const bool is_successor_;
+  const TimePoint start_time_;
   ExternalCache& open_inodes_;
-  absl::flat_hash_map<LeaseKey, Record> records_;
-  absl::flat_hash_map<pid_t, UnconfirmedName> unconfirmed_names_;
-  TimePoint next_sweep_time_;
-  size_t expiry_wait_count_ = 0;
-  TaskGroup acl_timers_;
+  std::map<InodeId, Directory> directories_;
+  absl::flat_hash_map<LeaseKey, InodeId> directories_by_key_;
+  absl::flat_hash_map<pid_t, std::weak_ptr<Timeout>> last_timeouts_;  // By thread.
+  absl::flat_hash_map<InodeId, size_t> handle_counts_;
+  LruCache<LeaseKey, NameUse> name_uses_;
+  LruCache<InodeId, CachedName> cached_names_;
+  TaskGroup sweeps_;
 };
 
 }  // namespace rowan

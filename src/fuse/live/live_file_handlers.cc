@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 
+#include "base/log.h"
 #include "fuse/caller/caller.h"
 #include "fuse/live/live_file_system.h"
 
@@ -286,10 +287,12 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   }
   co_await lock_waiters_.RecordClose(inspector(), file.fh, file.lock_owner);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
-  if (!open_file->IsWritable(file.fh)) co_return ReplySuccess(request);
-  ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
-  ROWAN_CO_RETURN_IF_ERROR(open_file->CheckPageWrites(file.fh));
-  co_await open_file->UnchargeIfNameless();
+  if (open_file->IsWritable(file.fh)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
+    ROWAN_CO_RETURN_IF_ERROR(open_file->CheckPageWrites(file.fh));
+    co_await open_file->UnchargeIfNameless();
+  }
+  co_await open_file->AnnounceFlockClose(file.fh);
   co_return ReplySuccess(request);
 }
 
@@ -380,7 +383,7 @@ Task<Status> LiveFileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t node, 
 Task<Status> LiveFileSystem::SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
                                           int waits) {
   const uint64_t owner = FindOpenFile(node)->GetLockOwner(file.fh, file.lock_owner);
-  return AcquireLock(request, node, file.fh, ConvertToFileLock(range, owner), waits != 0);
+  return RunLockCall(request, node, file.fh, ConvertToFileLock(range, owner), waits != 0);
 }
 
 Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) {
@@ -390,24 +393,40 @@ Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_
                       .is_flock = true,
                       .owner = file.lock_owner,
                       .process_id = static_cast<uint32_t>(fuse_req_ctx(request)->pid)};
-  return AcquireLock(request, node, file.fh, lock, (operation & LOCK_NB) == 0);
+  return RunLockCall(request, node, file.fh, lock, (operation & LOCK_NB) == 0);
 }
 
-Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
+Task<Status> LiveFileSystem::RunLockCall(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
                                          bool waits) {
+  const auto file = FindOpenFile(node);
+  const auto call = file->BeginLockCall(lock);
+  // It follows the reply. A successor repeats an unanswered request, and may answer it from the mutation journal.
+  absl::Cleanup undo = [&, request_id = current_task_context] {
+    if (!connection().IsUnanswered(request_id)) file->UndoLockCall(*call);
+  };
+  const Result<int> result = co_await AcquireLock(request, node, handle, lock, waits);
+  const int error = result.ok() ? *result : ConvertToErrno(result.code());
+  if (error == 0) std::move(undo).Cancel();
+  if (error == EIO) LogWarning("a lock call on inode {} failed with EIO: {}", file->inode(), result.status());
+  co_return ReplyError(request, error);
+}
+
+Task<Result<int>> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
+                                              bool waits) {
   const auto open_file = FindOpenFile(node);
   const auto waiter = std::make_shared<LockWaiters::Waiter>(waits ? fuse_req_ctx(request)->pid : 0, lock.owner);
   const auto registration = lock_waiters_.AddWaiter(handle, waiter);
   bool needs_inspection = !lock.is_flock && waiter->thread_id != 0;
   while (true) {
-    if (waiter->is_descriptor_closed && lock.type != LockType::kUnlocked) co_return ReplyError(request, EBADF);
-    const Status status = co_await open_file->SetLock(lock, handle);
+    if (waiter->is_descriptor_closed && lock.type != LockType::kUnlocked) co_return EBADF;
+    const Status status =
+        co_await (lock.is_flock && !waits ? open_file->TryFlock(lock, handle) : open_file->SetLock(lock, handle));
     // Mappings and splices show the previous holder's changes once a lock is granted.
     if (status.ok() && lock.type != LockType::kUnlocked) co_await page_cache_.DropAllPages(InodeId(node));
     if (status.ok() && lock.type != LockType::kUnlocked && watcher_.MayHaveOutdatedContent(InodeId(node))) {
       ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(InodeId(node)));
     }
-    if (status.ok()) co_return ReplySuccess(request);
+    if (status.ok()) co_return 0;
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
     // The descriptor's FLUSH may have preceded this request, or have gone to a predecessor.
     if (std::exchange(needs_inspection, false)) {

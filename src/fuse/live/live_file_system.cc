@@ -106,6 +106,14 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   if (const auto file = result->attributes ? FindOpenFile(result->attributes->inode.value()) : nullptr) {
     file->RecordResult(*result);
   }
+  // The kernel moves an entry together with its timeout.
+  if (const auto* rename = std::get_if<RenameEntry>(&operation)) {
+    co_await kernel_cache_.WaitForRevokedTimeouts(rename->source_directory);
+    co_await kernel_cache_.WaitForRevokedTimeouts(rename->target_directory);
+  }
+  if (std::holds_alternative<SetAttributes>(operation) && result->attributes) {
+    co_await kernel_cache_.WaitForRevokedTimeouts(result->attributes->inode);
+  }
   const bool is_removed = result->attributes && result->attributes->link_count == 0;
   co_await watcher_.ReplaceReturnedLeases(is_removed ? result->attributes->inode : InodeId());
   co_return result;
@@ -148,8 +156,11 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   co_await pending_truncations_.WaitForHiddenCreator(found->inode);
   co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
-  if (S_ISDIR(found->mode) && co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, is_in_alias,
-                                                                     lookup.name, found->inode)) {
+  if (S_ISDIR(found->mode)) co_await kernel_cache_.WaitForRevokedTimeouts(found->inode);
+  if (S_ISDIR(found->mode) &&
+      (co_await kernel_cache_.MayBeTargetOfCachedSource(caller.thread_id(), lookup, found->inode) ||
+       co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, is_in_alias, lookup.name,
+                                              found->inode))) {
     co_return ReplyEntry(request, moved_directories_.MakeAliasEntry(nodes_, lookup.directory, is_in_alias, *found));
   }
   // With a cached name, a squashed root would pass the directory unchecked.
@@ -201,6 +212,7 @@ Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, 
   const Attributes attributes = entry != nullptr ? entry->attributes : Attributes{.inode = inode};
   co_await watcher_.PrepareOpen(attributes, {});
   file.fh = current_task_context;
+  kernel_cache_.AddDirectoryHandle(inode);
   kernel_permissions_.AddHandle(inode, file.fh);
   watcher_.AddHandle(inode, file.fh, {}, attributes);
   fuse_reply_open(request, &file);
@@ -259,6 +271,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   if (connection().IsRefreshThread(thread_id)) {
     ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await kernel_permissions_.AnswerUpdate(InodeId(node)));
+    if (S_ISDIR(attributes.mode)) co_await kernel_cache_.WaitForRevokedTimeouts(attributes.inode);
     co_await page_cache_.PrepareRefreshReply(attributes);
     co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
   }
@@ -290,7 +303,10 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   } else {
     co_await page_cache_.PrepareReply(attributes);
   }
-  if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
+  if (S_ISDIR(attributes.mode)) {
+    co_await kernel_cache_.WaitForRevokedTimeouts(attributes.inode);
+    if (kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
+  }
   if (write_pauses_.RecordCheck(attributes.inode, thread_id)) {
     kernel_permissions_.RecordUndisturbedCheck(attributes.inode);
   }
@@ -439,6 +455,8 @@ Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_direct
 
 Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std::string name, std::string value,
                                         int flags) {
+  // The namespace is for attributes that the file system interprets, such as NFSv4 ACLs.
+  if (name.starts_with("system.") && !IsAclName(name)) co_return MakeError(ErrorCode::kNotSupported);
   const XattrMode mode = (flags & XATTR_CREATE) != 0    ? XattrMode::kCreate
                          : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
                                                         : XattrMode::kSet;

@@ -44,6 +44,7 @@ class LiveFileSystem final : public FileSystem {
   bool was_change_refused() const { return was_change_refused_; }
   void ReleaseDirectory(InodeId inode, uint64_t handle) {
     kernel_permissions_.RemoveHandle(inode, handle);
+    kernel_cache_.RemoveDirectoryHandle(inode);
     watcher_.RemoveHandle(inode, handle);
   }
   // Call it before the first handler runs, once the connection has INIT and the requests that it repeats.
@@ -128,7 +129,10 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
                             int waits) override;
   Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) override;
-  Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
+  // It replies, and leaves the caller no new lock after an error.
+  Task<Status> RunLockCall(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
+  // Returns the reply's errno.
+  Task<Result<int>> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
 
   // Changes through a handle: live_change_handlers.cc.
   Task<Status> RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> handler);

@@ -457,8 +457,10 @@ Task<std::optional<Status>> OpenFile::AddLock(FileLock lock, uint64_t handle) {
   }
   state_.lock_handles[holder] = handle;
   RetainState();
+  if (lock.is_flock) flocks_.erase(lock.owner);
   const Status status = (co_await client_.Mutate(rowan::SetLock{inode(), lock})).status();
   if (status.ok()) lock_changed_.NotifyAll();
+  if (status.ok() && lock.is_flock) flocks_[lock.owner] = std::make_shared<GrantedFlock>(GrantedFlock{lock, handle});
   if (status.code == ErrorCode::kWouldBlock || status.code == ErrorCode::kNoSpace) {
     state_.lock_ranges = std::move(previous_ranges);
     state_.lock_ranges_by_handle = std::move(previous_ranges_by_handle);
@@ -580,6 +582,7 @@ Task<Status> OpenFile::TryUnlocks() {
   const auto permit = co_await lock_mutex_.Acquire();
   while (has_pending_unlocks()) {
     const FileLock unlock = state_.pending_unlocks.front();
+    if (unlock.is_flock) flocks_.erase(unlock.owner);
     std::ignore = co_await Flush();  // As in AddLock.
     const Status status = (co_await client_.Mutate(rowan::SetLock{inode(), unlock})).status();
     const bool is_unlocked = status.ok() || (status.code == ErrorCode::kStale && !IsVolumeDeleted(status));

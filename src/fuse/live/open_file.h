@@ -129,12 +129,31 @@ class OpenFile {
   Task<Status> WaitForLock(FileLock lock, std::function<bool()> is_interrupted);
   // Starts to release the lock that SetLock may have taken with MakeCacheLock and handle 0.
   void StartCacheUnlock();
+  // In lock_calls.cc. A call of a program that sets a lock, from its request to its reply.
+  struct LockCall {
+    FileLock lock;
+    LockList new_ranges;  // The parts of `lock` that its owner can hold only because of this call.
+  };
+  std::shared_ptr<LockCall> BeginLockCall(const FileLock& lock);
+  // Unlocks what a call may have been granted although its reply was an error.
+  void UndoLockCall(const LockCall& call);
+  // For a FLUSH of `handle`. If that has a flock, TryFlock on any host then waits for its RELEASE.
+  Task<> AnnounceFlockClose(uint64_t handle);
+  // SetLock for LOCK_NB. A flock whose last descriptor has been closed is no conflict.
+  Task<Status> TryFlock(FileLock lock, uint64_t handle);
   // Closing any descriptor of a file releases the process's fcntl locks on it.
   Task<Status> RemoveProcessLocks(uint64_t owner);
 
  private:
   // The owner, and whether it is a flock.
   using LockHolder = std::pair<uint64_t, bool>;
+
+  struct GrantedFlock {
+    FileLock lock;
+    uint64_t handle = 0;
+    TimePoint release_deadline;
+    std::optional<Future<Status>> closing_flag_result;  // Set from a FLUSH until `release_deadline`.
+  };
 
   struct State {
     InodeId inode;
@@ -187,6 +206,10 @@ class OpenFile {
   bool HasLockRange(LockHolder holder) const;
   // Returns nullopt, without a change, if an unlock of the same holder is pending, which would end the new lock.
   Task<std::optional<Status>> AddLock(FileLock lock, uint64_t handle);
+  // The parts of `lock` that its owner is certain not to hold.
+  LockList ListUnheldRanges(FileLock lock) const;
+  Task<> KeepClosingFlag(std::shared_ptr<GrantedFlock> flock, Future<Status> result);
+  Task<Status> CommitFlockFlags(std::shared_ptr<GrantedFlock> flock, uint32_t flags);
   void QueueUnlock(const FileLock& unlock);
   // Returns the result of one attempt at all pending unlocks. Further ones follow in the background.
   Task<Status> CommitUnlocks();
@@ -218,6 +241,8 @@ class OpenFile {
   // Keeps lock requests in the kernel's order: it sends the RELEASE that ends a flock without waiting for the reply.
   Semaphore lock_mutex_{1};
   WaitQueue lock_changed_;
+  std::vector<std::weak_ptr<LockCall>> lock_calls_;
+  std::map<uint64_t, std::shared_ptr<GrantedFlock>> flocks_;  // By owner. A successor inherits none.
   // The type, `is_flock` and offsets of each lock for which a waiter polls.
   std::set<std::tuple<LockType, bool, uint64_t, uint64_t>> polled_locks_;
   uint64_t failed_poll_count_ = 0;
