@@ -6,6 +6,6 @@
 
 **Cause.** The check of the squash takes a volume without a client for one without a squash.
 
-**Fix.** None has been attempted. The check must attach the volume first.
+**Fix.** The check attaches the volume first, and only for root.
 
-**Test.** The expected failure is `test_new_root_squash_applies_to_a_snapshot_of_an_idle_volume`.
+**Test.** `test_new_root_squash_applies_to_a_snapshot_of_an_idle_volume`.
