@@ -4,14 +4,12 @@ import contextlib
 import ctypes
 import errno
 import os
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from harness import wait_until
-from harness.preloads import OLD_KERNEL_SOURCE
 
 CATALOG_NODES = ("meta-0", "meta-1", "meta-2")
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_UID = 0x1000, 0x4000, 0x8
@@ -168,19 +166,10 @@ def test_name_is_refused_while_neither_its_shard_nor_a_gateway_knows_of_the_dele
     wait_until(lambda: cluster.run("volume", "create", "shots", check=False).returncode == 0, "the name is free")
 
 
-@pytest.mark.parametrize("is_restarted, is_old_kernel", [
-    pytest.param(False, False, id="running"), pytest.param(True, False, id="restarted"),
-    pytest.param(False, True, id="5.13", marks=pytest.mark.xfail(
-        reason="fence5-3: before Linux 5.14, a new generation ends no descriptor", raises=pytest.fail.Exception,
-        strict=False))])
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
 def test_descriptor_of_another_thread_does_not_reach_the_old_volume_after_its_new_name_was_used(
-        cluster, request, tmp_path, monkeypatch, is_restarted, is_old_kernel):
-    with monkeypatch.context() as patch:
-        if is_old_kernel:
-            subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "old-kernel.so", "-xc", "-"],
-                           input=OLD_KERNEL_SOURCE, text=True, check=True)
-            patch.setenv("LD_PRELOAD", str(tmp_path / "old-kernel.so"))
-        root = mount_all_volumes(cluster, 4)
+        cluster, request, is_restarted):
+    root = mount_all_volumes(cluster, 4)
     (root / "shots/frame").write_text("old")
     cluster.kill_nodes("gateway-0")
     cluster.run("volume", "delete", "shots", "--force")

@@ -5,24 +5,8 @@ import subprocess
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from directory_support import mount_without_ptrace
 from mirror_support import VOLUMES
-
-
-@pytest.fixture
-def namespaced_root(assets_cluster):
-    """The mount point of a mount that runs in its own PID namespace."""
-    root = assets_cluster.root / "namespaced.mount"
-    root.mkdir()
-    options = ["--foreground", "--config", assets_cluster.config, "--state-directory", root.with_suffix(".state")]
-    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "assets", root,
-                           *options]) as mount:
-        try:
-            wait_until(lambda: os.path.ismount(root), f"{root} is mounted")
-            yield root
-        finally:
-            subprocess.run(["fusermount3", "-uzq", root], check=False)
-            mount.kill()
 
 
 @pytest.fixture
@@ -34,19 +18,9 @@ def clusters(create_cluster):
 
 
 @pytest.fixture
-def namespaced_mounts(shots_cluster):
-    """A mount in its own PID namespace, which gets no thread id for the test's calls, and another host's mount."""
-    path = shots_cluster.root / "namespaced.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", shots_cluster.config, "--state-directory", path.with_suffix(".state")]
-    process = subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path, *options])
-    try:
-        wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-        yield path, shots_cluster.mount("shots").path
-    finally:
-        subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", path], check=False)
-        process.kill()
-        process.wait()
+def uninspecting_mounts(shots_cluster):
+    """A mount that cannot inspect the test's calls, and another host's mount."""
+    return mount_without_ptrace(shots_cluster), shots_cluster.mount("shots").path
 
 
 @pytest.fixture

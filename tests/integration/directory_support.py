@@ -2,26 +2,7 @@
 
 import contextlib
 import os
-import subprocess
 import threading
-
-from harness import ROWAN_BINARY, wait_until
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, name, *options):
-    """Like a mount that root did not make, it cannot read the kernel stacks of its callers."""
-    path = cluster.root / f"{name}.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state"), *options]
-    with subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path,
-                           *options]) as process:
-        try:
-            wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-            yield path
-        finally:
-            subprocess.run(["fusermount3", "-uzq", path], check=False)
-            process.kill()
 
 
 def has_rename_gap(rename_times):
@@ -50,3 +31,13 @@ def rename_between_directories(root):
     finally:
         is_finished.set()
         renamer.join()
+
+
+def mount_without_ptrace(cluster, *options):
+    """Like a mount that root did not make, it can read neither the system calls nor the stacks of root's callers."""
+    prefix = cluster.command_prefix
+    cluster.command_prefix = [*prefix, "setpriv", "--bounding-set=-sys_ptrace"]
+    try:
+        return cluster.mount("shots", *options).path
+    finally:
+        cluster.command_prefix = prefix

@@ -146,21 +146,6 @@ def test_directory_stays_readable_in_a_drain_after_a_restart_of_the_mount(assets
 
 
 @requires_root
-@pytest.mark.xfail(reason="connector-9: a caller without a thread id waits with the directory's lock held",
-                   raises=AssertionError, strict=False)
-def test_directory_stays_readable_while_a_hidden_call_in_it_waits(assets_cluster, namespaced_root):
-    with ThreadPoolExecutor() as executor:
-        with open(assets_cluster.mount("assets").path / "frame", "wb"):
-            publisher = start_long_drain(assets_cluster)
-            waiter = executor.submit(CALLS["creation"], namespaced_root)
-            time.sleep(1)
-            finished_listings, _ = wait([executor.submit(os.listdir, namespaced_root)], timeout=3)
-        publisher.wait(60)
-        waiter.result(60)
-    assert finished_listings
-
-
-@requires_root
 @pytest.mark.parametrize("name", ["new", "old"])
 def test_smb_client_closes_a_file_while_its_other_open_waits(assets_cluster, name):
     root = assets_cluster.mount("assets").path

@@ -2,16 +2,15 @@
 
 import errno
 import os
-import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from directory_support import has_rename_gap, mount_in_pid_namespace
+from directory_support import has_rename_gap, mount_without_ptrace
 from harness import wait_until
-from mount_support import requires_root, run_concurrently
+from mount_support import requires_root
 
 
 @pytest.fixture
@@ -60,7 +59,8 @@ def test_uninspectable_caller_finds_moved_directory_beside_other_renames(cluster
         (other / path).mkdir(parents=True)
     is_finished = threading.Event()
     error_names = set()
-    with mount_in_pid_namespace(cluster, "first") as root, ThreadPoolExecutor() as executor:
+    root = mount_without_ptrace(cluster)
+    with ThreadPoolExecutor() as executor:
         rename_times = [time.monotonic()]
 
         def rename_unrelated_directory():
@@ -79,27 +79,3 @@ def test_uninspectable_caller_finds_moved_directory_beside_other_renames(cluster
             is_finished.set()
     renamer.result()
     assert error_names == {None} or (error_names <= {None, "ESTALE"} and has_rename_gap(rename_times))
-
-
-@requires_root
-@pytest.mark.parametrize("has_other_callers", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="KB15: another hidden caller's check of the directory ends a refusal",
-    raises=AssertionError, strict=False))])
-def test_only_one_hidden_caller_renames_a_name_to_a_cached_target(cluster, has_other_callers):
-    is_finished = threading.Event()
-
-    def try_rename(root):
-        time.sleep(random.uniform(0, 0.003))
-        return get_error_name(os.rename, root / "job", root / "job.taken") is None
-
-    with (mount_in_pid_namespace(cluster, "first", "--kernel-cache") as first,
-          mount_in_pid_namespace(cluster, "second", "--kernel-cache") as second, ThreadPoolExecutor() as executor):
-        for root in (first, second) if has_other_callers else ():
-            executor.submit(repeat_until_set, is_finished, root.stat)
-        deadline = time.monotonic() + 5
-        try:
-            while time.monotonic() < deadline:
-                os.mknod(first / "job")
-                assert sum(run_concurrently(lambda: try_rename(first), lambda: try_rename(second))) == 1
-        finally:
-            is_finished.set()

@@ -141,8 +141,8 @@ def test_files_that_grow_together_share_the_search_for_their_readers(shots_clust
 
 @requires_root
 @pytest.mark.parametrize("call", ["open", "rename"])
-def test_hidden_call_succeeds_with_two_names_that_another_host_has_renamed(namespaced_mounts, call):
-    local, remote = namespaced_mounts
+def test_hidden_call_succeeds_with_two_names_that_another_host_has_renamed(uninspecting_mounts, call):
+    local, remote = uninspecting_mounts
     (remote / "frame.tmp").write_text("content")
     (remote / "latest.tmp").symlink_to("frame")
     for name in ("frame", "latest"):
@@ -202,8 +202,8 @@ def test_squashed_root_cannot_link_another_users_privileged_file(squashed_paths)
 
 @requires_root
 @pytest.mark.xfail(reason="client4-10: a WRITE lacks the flags of its call", raises=AssertionError)
-def test_noappend_flag_of_a_hidden_call_holds(namespaced_mounts):
-    test_noappend_flag_holds_at_the_size_before_another_hosts_append(namespaced_mounts)
+def test_noappend_flag_of_a_hidden_call_holds(uninspecting_mounts):
+    test_noappend_flag_holds_at_the_size_before_another_hosts_append(uninspecting_mounts)
 
 
 @requires_root

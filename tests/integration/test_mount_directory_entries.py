@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from directory_support import has_rename_gap, mount_in_pid_namespace
+from directory_support import has_rename_gap, mount_without_ptrace
 from harness import wait_until
 from mount_support import acquire_leases, requires_root, run
 
@@ -157,15 +157,15 @@ def test_uninspectable_caller_finds_directory_below_its_former_child(shots_clust
     other = shots_cluster.mount("shots").path
     (other / "outer/inner").mkdir(parents=True)
     (other / "outer/scene").touch()
-    with mount_in_pid_namespace(shots_cluster, "first") as root:
-        descriptor = os.open(root / "outer/inner", os.O_RDONLY)
-        try:
-            (other / "outer/inner").rename(other / "inner")
-            (other / "outer").rename(other / "inner/outer")
-            assert stat.S_ISREG(os.stat("outer/scene", dir_fd=descriptor).st_mode)
-            assert os.listdir(root / "inner/outer") == ["scene"]
-        finally:
-            os.close(descriptor)
+    root = mount_without_ptrace(shots_cluster)
+    descriptor = os.open(root / "outer/inner", os.O_RDONLY)
+    try:
+        (other / "outer/inner").rename(other / "inner")
+        (other / "outer").rename(other / "inner/outer")
+        assert stat.S_ISREG(os.stat("outer/scene", dir_fd=descriptor).st_mode)
+        assert os.listdir(root / "inner/outer") == ["scene"]
+    finally:
+        os.close(descriptor)
 
 
 def test_open_fifo_outlives_its_inode(shots_cluster, mounts):

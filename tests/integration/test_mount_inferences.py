@@ -12,7 +12,8 @@ import subprocess
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from directory_support import mount_without_ptrace
+from harness import wait_until
 from mount_support import acquire_leases, expect_errno, requires_root, run, run_as_user, run_concurrently, start_python
 from permission_support import ACCESS_ACL, ACL_GROUP_OBJ, ACL_OTHER, ACL_USER_OBJ, LIBC, Identity, call_as
 
@@ -45,19 +46,8 @@ def append_in_background(path):
 
 
 @pytest.fixture
-def namespaced_mount(shots_cluster):
-    """A mount in its own PID namespace, to which /proc shows no caller."""
-    path = shots_cluster.root / "namespaced.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", shots_cluster.config, "--state-directory", path.with_suffix(".state")]
-    process = subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path, *options])
-    try:
-        wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-        yield path
-    finally:
-        subprocess.run(["fusermount3", "-uzq", path], check=False)
-        process.kill()
-        process.wait()
+def uninspecting_mount(shots_cluster):
+    return mount_without_ptrace(shots_cluster)
 
 
 def test_refused_open_does_not_truncate(mounts):
@@ -153,7 +143,7 @@ def test_chmod_holds_on_a_host_that_is_writing_the_file(shots_cluster, options):
 
 @pytest.mark.parametrize("is_caller_visible", [True, False])
 def test_former_owner_cannot_change_an_inode_through_a_descriptor(shots_cluster, request, is_caller_visible):
-    root = shots_cluster.mount("shots").path if is_caller_visible else request.getfixturevalue("namespaced_mount")
+    root = shots_cluster.mount("shots").path if is_caller_visible else request.getfixturevalue("uninspecting_mount")
     other_host_root = shots_cluster.mount("shots").path
     calls = [lambda: os.fchmod(descriptor, 0o4777), lambda: os.fchown(descriptor, -1, USER.group_id),
              lambda: os.fchown(descriptor, USER.user_id, -1), lambda: os.utime(descriptor, (1, 2)),
@@ -200,34 +190,34 @@ def test_fchmod_that_races_with_a_chown_does_not_apply_after_it(mounts):
             assert stat.S_IMODE(os.fstat(file.fileno()).st_mode) == int(expected_mode.stdout, 8)
 
 
-def test_setfacl_of_an_invisible_caller_clears_setgid_only_outside_the_group(namespaced_mount):
-    directory = namespaced_mount / "project"
+def test_setfacl_of_an_invisible_caller_clears_setgid_only_outside_the_group(uninspecting_mount):
+    directory = uninspecting_mount / "project"
     run("install", "-d", "-o", 1000, "-g", 3001, "-m", 2775, directory)
     run("setfacl", "-m", "g:3002:rwx", directory)
     assert directory.stat().st_mode & stat.S_ISGID
-    assert run_as_user("setfacl -m g:3003:rwx project", namespaced_mount, "--groups=3001")
+    assert run_as_user("setfacl -m g:3003:rwx project", uninspecting_mount, "--groups=3001")
     assert directory.stat().st_mode & stat.S_ISGID
-    assert run_as_user("setfacl -m g:3004:rwx project", namespaced_mount)
+    assert run_as_user("setfacl -m g:3004:rwx project", uninspecting_mount)
     assert not directory.stat().st_mode & stat.S_ISGID
 
 
-def test_invisible_caller_keeps_its_groups_and_obeys_a_chmod(shots_cluster, namespaced_mount):
+def test_invisible_caller_keeps_its_groups_and_obeys_a_chmod(shots_cluster, uninspecting_mount):
     path = shots_cluster.mount("shots").path / "file"
     path.write_text("private")
-    assert run_as_user(": < file", namespaced_mount)
+    assert run_as_user(": < file", uninspecting_mount)
     os.chown(path, 0, 3001)
     path.chmod(0o640)
-    assert run_as_user(": < file", namespaced_mount, "--groups=3001")
-    with append_in_background(namespaced_mount / "file"):
-        assert run_as_user(": < file", namespaced_mount, "--groups=3001")
+    assert run_as_user(": < file", uninspecting_mount, "--groups=3001")
+    with append_in_background(uninspecting_mount / "file"):
+        assert run_as_user(": < file", uninspecting_mount, "--groups=3001")
         path.chmod(0o600)
-        assert not run_as_user(": < file", namespaced_mount, "--groups=3001")
+        assert not run_as_user(": < file", uninspecting_mount, "--groups=3001")
         for mode in (0o666, 0o660):
             path.chmod(mode)
-            assert run_as_user(": < file", namespaced_mount, "--groups=3001")
+            assert run_as_user(": < file", uninspecting_mount, "--groups=3001")
 
 
-def test_invisible_caller_truncates_a_file_that_another_host_keeps_creating(shots_cluster, namespaced_mount):
+def test_invisible_caller_truncates_a_file_that_another_host_keeps_creating(shots_cluster, uninspecting_mount):
     script = ("import contextlib, os, pathlib, sys\n"
               "os.chdir(sys.argv[1])\n"
               "print(flush=True)\n"
@@ -238,9 +228,9 @@ def test_invisible_caller_truncates_a_file_that_another_host_keeps_creating(shot
               "    os.unlink(sys.argv[2])")
     with run_in_background(script, shots_cluster.mount("shots").path, "source"):
         for _ in range(300):
-            with open(namespaced_mount / "file", "w+b") as file:
+            with open(uninspecting_mount / "file", "w+b") as file:
                 assert os.fstat(file.fileno()).st_size == 0
-            (namespaced_mount / "file").unlink(missing_ok=True)
+            (uninspecting_mount / "file").unlink(missing_ok=True)
 
 
 def call_libc(name, *arguments):

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from harness.processes import ROWAN_BINARY, find_pid_file_owner
+from harness.processes import find_pid_file_owner
 from mount_support import requires_root, start_python
 
 # Writes once before a line of input, and once after it.
@@ -37,28 +37,6 @@ def becomes_true(predicate):
     with contextlib.suppress(TimeoutError):
         return wait_until(predicate, timeout=6)
     return False
-
-
-@requires_root
-@pytest.mark.xfail(reason="client2-2: SIGKILL of a caller outside the PID namespace is unseen", raises=AssertionError)
-def test_sigkill_ends_waiting_write_of_hidden_caller(cluster):
-    path = cluster.root / "namespaced.mount"
-    path.mkdir()
-    options = ["--foreground", "--config", cluster.config, "--state-directory", path.with_suffix(".state")]
-    mount = subprocess.Popen(["unshare", "--pid", "--kill-child", ROWAN_BINARY, "mount", "shots", path, *options])
-    try:
-        wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
-        writer = start_python(WRITER, path / "frame")
-        writer.stdout.readline()
-        cluster.pause_node("gateway-0")
-        writer.stdin.write("\n")
-        wait_until(lambda: "request" in Path(f"/proc/{writer.pid}/wchan").read_text(), "the write waits")
-        writer.kill()
-        assert becomes_true(lambda: writer.poll() is not None)
-    finally:
-        subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", path], check=False)
-        mount.kill()
-        mount.wait()
 
 
 def unmount_with_buffered_write(cluster):

@@ -40,8 +40,8 @@ def test_directory_can_be_renamed_after_remote_move_and_return(mounts):
 
 
 @pytest.mark.parametrize("subdirectory", ["", "frames"], ids=["child", "descendant"])
-def test_hidden_caller_reads_renamed_file_in_renamed_directory(namespaced_mounts, subdirectory):
-    local, remote = namespaced_mounts
+def test_hidden_caller_reads_renamed_file_in_renamed_directory(uninspecting_mounts, subdirectory):
+    local, remote = uninspecting_mounts
     directory = remote / "job.tmp" / subdirectory
     directory.mkdir(parents=True)
     (directory / "frame.tmp").write_text("content")
@@ -51,8 +51,8 @@ def test_hidden_caller_reads_renamed_file_in_renamed_directory(namespaced_mounts
     assert (local / "job" / subdirectory / "frame").read_text() == "content"
 
 
-def test_hidden_caller_renames_between_two_renamed_directories(namespaced_mounts):
-    local, remote = namespaced_mounts
+def test_hidden_caller_renames_between_two_renamed_directories(uninspecting_mounts):
+    local, remote = uninspecting_mounts
     for name in ("source", "target"):
         (remote / f"{name}.tmp").mkdir()
         (remote / f"{name}.tmp/frame").touch()
@@ -192,7 +192,7 @@ def test_working_directory_stays_usable_after_a_remote_rename_within_its_parent(
     assert os.listdir(".") == ["shots"]
 
 
-@pytest.mark.parametrize("mounts_fixture", ["mounts", "namespaced_mounts"])
+@pytest.mark.parametrize("mounts_fixture", ["mounts", "uninspecting_mounts"])
 def test_directory_stays_open_when_it_gets_a_second_alias(request, mounts_fixture):
     local, remote = request.getfixturevalue(mounts_fixture)
     names = ("first", "second")
@@ -228,24 +228,8 @@ def test_working_directory_that_was_entered_as_an_alias_keeps_its_path(mounts, m
     assert os.readlink("/proc/self/cwd") == str(local / "inner/outer")
 
 
-@pytest.mark.xfail(reason="history-6: the kernel does not repeat the lookup of mkdir", raises=AssertionError,
-                   strict=False)
-def test_mkdir_finds_moved_directory_beside_unrelated_renames(mounts):
-    local, remote = mounts
-    for name in ("review/shot", "approved"):
-        (local / name).mkdir(parents=True)
-    with rename_between_directories(local):
-        for source, target in [("review", "approved"), ("approved", "review")] * 10:
-            (remote / source / "shot").rename(remote / target / "shot")
-            with pytest.raises(OSError) as error:
-                os.mkdir(local / target / "shot")
-            assert errno.errorcode[error.value.errno] == "EEXIST"
-
-
-@pytest.mark.xfail(reason="history-6: the kernel does not repeat the lookup of mkdir", raises=AssertionError,
-                   strict=False)
-def test_mkdir_of_a_hidden_caller_finds_renamed_directory(namespaced_mounts):
-    local, remote = namespaced_mounts
+def test_mkdir_of_a_hidden_caller_finds_renamed_directory(uninspecting_mounts):
+    local, remote = uninspecting_mounts
     (remote / "draft").mkdir()
     (local / "draft").stat()
     (remote / "draft").rename(remote / "final")

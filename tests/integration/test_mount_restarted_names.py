@@ -40,8 +40,7 @@ def cluster(create_cluster, fuse):
 
 @pytest.mark.parametrize("is_replaced, kernel_source", [
     pytest.param(False, "", id="rmdir"), pytest.param(True, "", id="rename"),
-    pytest.param(False, OLD_KERNEL_SOURCE, id="5.13", marks=pytest.mark.xfail(
-        reason="mount-3: before Linux 5.14, a new generation replaces no dead inode", raises=AssertionError))])
+    pytest.param(False, OLD_KERNEL_SOURCE, id="5.13")])
 def test_reverted_directory_has_its_files_after_a_restart_before_its_removal(cluster, tmp_path, monkeypatch,
                                                                              is_replaced, kernel_source):
     trigger = tmp_path / "trigger"

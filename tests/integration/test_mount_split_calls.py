@@ -6,16 +6,14 @@ import itertools
 import mmap
 import os
 import re
-import subprocess
 import threading
 from functools import partial
-from pathlib import Path
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from harness import wait_until
 from mount_support import MIB, acquire_leases, requires_root, run_concurrently
-from system_call_support import (IOCB_CMD_PWRITEV, LIBC, build_page_limit_script, create_asynchronous_call, is_uniform,
+from system_call_support import (IOCB_CMD_PWRITEV, LIBC, create_asynchronous_call, is_uniform,
                                  mount_with_page_limit, write_up_to_size_limit)
 
 WRITE_COUNT = 30
@@ -192,28 +190,6 @@ def test_failed_asynchronous_write_truncates_nothing(shots_cluster, error_number
             file.write(bytes(100_000))
         file.truncate(0)
         assert paths[1].read_bytes() == b""
-
-
-@requires_root
-@pytest.mark.parametrize("option", ["", "--allow-split-io"])
-def test_caller_outside_the_pid_namespace_reads_only_on_request(shots_cluster, option):
-    (shots_cluster.mount("shots").path / "file").write_text("content")
-    (mount_point := shots_cluster.root / "contained").mkdir()
-    script = build_page_limit_script(
-        shots_cluster, 256, f"exec {ROWAN_BINARY} --config {shots_cluster.config} mount shots {mount_point} {option} "
-        f"--foreground --state-directory {shots_cluster.root / 'contained-state'}")
-    with subprocess.Popen(["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", script]) as namespace:
-        try:
-            path = Path(f"/proc/{namespace.pid}/root{mount_point}/file")
-            wait_until(path.exists, "the mount serves")
-            if option:
-                assert path.read_text() == "content"
-            else:
-                with pytest.raises(OSError) as error:
-                    path.read_text()
-                assert error.value.errno == errno.EOPNOTSUPP
-        finally:
-            namespace.kill()
 
 
 @requires_root

@@ -113,3 +113,9 @@ def test_export_reports_an_error_of_write_back(old_cluster, tmp_path):
                              "--config", old_cluster.config, "export", "shots:frame", "disk/frame"],
                             cwd=tmp_path, capture_output=True)
     assert b"cannot flush" in result.stderr and result.stdout == b"old\n"
+
+
+def test_mount_of_all_volumes_is_refused(old_cluster, tmp_path):
+    result = old_cluster.run("mount", "--all", tmp_path, check=False)
+    assert result.returncode == 1
+    assert "--all needs Linux 5.14 or later" in result.stderr

@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kGroupId = 3001;
 constexpr size_t kRoundCount = 40;
 
-enum class Visibility : uint8_t { kInspectable, kNotInspectable, kOtherNamespace };
+enum class Visibility : uint8_t { kInspectable, kNotInspectable };
 
 // The second parameter is whether the mounts use write-back.
 class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<std::tuple<Visibility, bool>> {
@@ -29,7 +29,7 @@ class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<st
                                       .uses_write_back = uses_write_back,
                                       .chooses_gateway = false};
     ASSERT_THAT(Run(kernel_->Mount(host.pool(), options)), IsOk());
-    thread_ = &kernel_->inspector().AddThread({.id = visibility == Visibility::kOtherNamespace ? 0 : 7,
+    thread_ = &kernel_->inspector().AddThread({.id = 7,
                                                .is_inspectable = visibility == Visibility::kInspectable,
                                                .credentials = {1001, {kGroupId}}});
   }
@@ -195,7 +195,7 @@ auto CombineWithWriteBack(Visibilities... visibilities) {
 }
 
 using enum Visibility;
-INSTANTIATE_TEST_SUITE_P(Callers, LiveMountTest, CombineWithWriteBack(kInspectable, kNotInspectable, kOtherNamespace));
+INSTANTIATE_TEST_SUITE_P(Callers, LiveMountTest, CombineWithWriteBack(kInspectable, kNotInspectable));
 INSTANTIATE_TEST_SUITE_P(Callers, InspectableCallerTest, CombineWithWriteBack(kInspectable));
 
 }  // namespace

@@ -8,7 +8,7 @@
 namespace rowan {
 
 struct SimulatedThread {
-  pid_t id = 0;  // 0 outside the mount's PID namespace.
+  pid_t id = 0;
   bool is_inspectable = false;
   CallerCredentials credentials;
   // SimulatedKernel sets the rest.

@@ -5,11 +5,12 @@ Found by earlier tests; an independent model-run test reproduced it.
 Cause: The kernel ends a rename without a request if both lookups find one inode. The mount paired those lookups by thread
 id.
 
-Fix: Without a thread id, a lookup that finds an inode within 2 s of its lookup under a name that is now gone gets ESTALE, so
-that the kernel repeats the call once. The repetition is the cost. A cached target needs a second refusal, which the next check of its directory cancels. That also holds
-with `--kernel-cache`, because a refusal drops the directory's cached attributes.
+First fix: Without a thread id, a lookup that found an inode within 2 s of its lookup under a name that was gone got ESTALE. That
+failed if another such caller checked the directory between two refusals, because its requests equal those of the repeated call.
 
-Still open if another hidden caller checks the directory between the two. Its requests equal those of the repeated call, which must not be refused.
+Fix: A live mount refuses callers without a thread id. That also ended client2-2, connector-9 and a part of KB16, and deleted
+`HiddenWriters`, the pairing of such lookups, and `--allow-split-io`. The refusal is in the handlers that begin a call, because
+RELEASE, FLUSH and the write-back of pages can have the id 0 too. GETATTR stays, so that a container runtime can bind the mount
+point. A refused LOOKUP of a busy name gets ENOMEM, since any other error would detach it for the processes inside.
 
-Tests: `OnlyOneOfTwoEqualRenamesSucceeds`, again for all kinds of caller, in `simulation_test`, and
-`test_only_one_hidden_caller_renames_a_name_to_a_cached_target`, which is an expected failure with other callers.
+Tests: `test_mount_pid_namespace.py`.

@@ -13,3 +13,5 @@ Test: `test_stop_does_not_end_waiting_read`, `test_signal_that_dumps_core_ends_w
 `test_sigkill_ends_waiting_write_of_hidden_caller`.
 
 In Linux 6.12, that INTERRUPT is at `fs/fuse/dev.c:440`. After the killable wait at line 445, line 466 waits for the reply without a message.
+
+Since 0.5, a live mount refuses callers outside its PID namespace (KB15), which closes the remaining case.

@@ -13,3 +13,5 @@
 - **Test:** `test_descriptor_from_a_lookup_that_has_timed_out_does_not_reach_the_old_volume`,
   `test_descriptor_of_another_thread_does_not_reach_the_old_volume_after_its_new_name_was_used`, whose case `5.13` is an
   expected failure.
+
+Since 0.5, `mount --all` is refused before Linux 5.14 (`test_mount_of_all_volumes_is_refused`), which closes the remaining case.

@@ -14,6 +14,7 @@
 #include "nbd/nbd_server.h"
 #include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/site.h"
+#include "runtime/kernel_release.h"
 #include "runtime/local_endpoint.h"
 #include "runtime/local_files.h"
 
@@ -107,8 +108,6 @@ struct MountArguments {
     command.AddFlag(
         "--kernel-cache", mount.uses_kernel_cache,
         "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
-    command.AddFlag("--allow-split-io", mount.allows_split_io,
-                    "Before Linux 6.13, let processes outside this PID namespace read; their reads may be torn");
   }
 };
 
@@ -118,6 +117,12 @@ Result<VolumeReference> ParseMountSource(const MountArguments& arguments, LiveMo
     return MakeError(ErrorCode::kInvalidArgument, "expected either VOLUME MOUNT_POINT or --all MOUNT_POINT");
   }
   if (mount.has_all_volumes) {
+    // An older kernel ignores the generation with which the mount ends the descriptors of a replaced volume.
+    if (!IsKernelAtLeast("5.14")) {
+      return MakeError(ErrorCode::kNotSupported,
+                       "--all needs Linux 5.14 or later, and this is {}: mount each volume by its name",
+                       GetKernelRelease());
+    }
     mount.mount_point = arguments.source;
     mount.source_name = kAllVolumesSource;
     mount.idle_timeout = arguments.idle_timeout.value_or(mount.idle_timeout);

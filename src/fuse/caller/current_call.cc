@@ -1,14 +1,13 @@
 // What a thread that waits for a FUSE reply is doing: its system call, and the kernel functions on its stack. Only root
 // can read a stack, and the names of its functions vary between kernels.
 #include <sys/stat.h>
-#include <sys/utsname.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <cstring>
 
 #include "fuse/caller/proc_inspector.h"
+#include "runtime/kernel_release.h"
 
 namespace rowan {
 namespace {
@@ -28,10 +27,7 @@ constexpr auto kWriteFunctions =
 // Both files need a lock that execve takes. Older kernels hold it during the path walk. Newer ones take it only after
 // the last walk, when the process has no other thread any more, and send no kTransfer for that thread meanwhile.
 bool HasLateExecLock() {
-  static const bool kResult = [] {
-    utsname system{};
-    return uname(&system) == 0 && strverscmp(system.release, "5.8") >= 0;
-  }();
+  static const bool kResult = IsKernelAtLeast("5.8");
   return kResult;
 }
 

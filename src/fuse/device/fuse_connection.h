@@ -70,6 +70,7 @@ class FuseConnection : public Kernel {
   void RecordRemovedNode(uint64_t node) {
     removed_directories_.RecordRemovedNode(requests_.at(current_task_context).message, node);
   }
+  bool WasNodeRemoved(uint64_t node) const { return removed_directories_.GetGeneration(node) != 0; }
   // The node of each request in progress, in no particular order.
   std::vector<uint64_t> ListNodesOfRequests() const;
   std::shared_ptr<const WatchedReply> WatchCurrentReply() final;

@@ -18,8 +18,6 @@ constexpr Duration kRepetitionTimeout = 100ms;
 // If the kernel has an old entry for the name, it ignores the first error and looks the name up again. After that it
 // repeats the call, whose first permission check ends the thread's record.
 constexpr int kMaxRefusalCount = 2;
-// From the reply to a rename's first lookup to the arrival of its second.
-constexpr Duration kMaxRenameLookupInterval = 2s;
 
 bool HasSameInode(const Result<Attributes>& left, const Result<Attributes>& right) {
   return left.ok() && right.ok() && left->inode == right->inode;
@@ -37,9 +35,7 @@ AttributeResolver::AttributeResolver(Runtime& runtime, ViewReader& reader, Calle
       uses_kernel_cache_(uses_kernel_cache),
       threads_(kMaxThreadCount),
       max_inodes_(kMaxNameCount),
-      check_counts_(kMaxDirectoryCount),
-      hidden_lookups_(kMaxNameCount),
-      hidden_refusals_(kMaxNameCount) {}
+      check_counts_(kMaxDirectoryCount) {}
 
 AttributeResolver::Thread& AttributeResolver::GetThread(pid_t thread_id) {
   Thread* const thread = threads_.Find(thread_id);
@@ -49,8 +45,6 @@ AttributeResolver::Thread& AttributeResolver::GetThread(pid_t thread_id) {
 Task<Result<Attributes>> AttributeResolver::AnswerLookup(Caller& caller, LookupQuery lookup) {
   const pid_t thread_id = caller.thread_id();
   Name name(lookup.directory, lookup.name);
-  const TimePoint start_time = runtime_.Now();
-  const bool may_be_cached = thread_id == 0 && max_inodes_.Find(name) != nullptr;
   std::optional<Result<Attributes>> repeated_answer;
   if (Thread* const thread = threads_.Find(thread_id)) {
     const TimePoint deadline = std::exchange(thread->repetition_deadline, TimePoint::min());
@@ -65,12 +59,6 @@ Task<Result<Attributes>> AttributeResolver::AnswerLookup(Caller& caller, LookupQ
   if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
       ((found->mode & (S_ISUID | S_ISGID)) != 0 || reader_.FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
     found = co_await reader_.RunQuery(GetAttributesQuery{found->inode});
-  }
-  if (thread_id == 0) {
-    if (found.ok() && co_await MayBeHiddenRenameRace(caller.user_id(), name, found->inode, start_time, may_be_cached)) {
-      co_return MakeError(ErrorCode::kStale);
-    }
-    co_return found;
   }
   Thread& thread = GetThread(thread_id);
   if (thread.last_lookup.name != name) {
@@ -94,7 +82,7 @@ Task<Result<Attributes>> AttributeResolver::RunLookup(pid_t thread_id, LookupQue
   const Result<Attributes> answer = co_await reader_.RunQuery(std::move(lookup));
   if (answer.ok() ? answer->inode <= max_inode : answer.code() != ErrorCode::kNotFound) co_return answer;
   if (answer.ok()) RecordInode(name, answer->inode);
-  if (!max_inode || thread_id == 0 || uses_kernel_cache_) co_return answer;
+  if (!max_inode || uses_kernel_cache_) co_return answer;
   // So that the later lookups of an absent name cost no inspection.
   if (!answer.ok()) max_inodes_.Erase(name);
   will_repeat = (co_await inspector_.FindRequestOrigin(thread_id)).is_revalidation;
@@ -114,46 +102,8 @@ Task<bool> AttributeResolver::IsRenameRace(pid_t thread_id) {
   co_return thread.is_last_refused;
 }
 
-// Any lookup of an inode that such a caller has just found under another name may be a rename's. It is refused so that
-// the kernel repeats the call, which it does only once.
-Task<bool> AttributeResolver::MayBeHiddenRenameRace(uid_t user_id, Name name, InodeId inode, TimePoint start_time,
-                                                    bool may_be_cached) {
-  const auto is_recent = [start_time](const HiddenLookup* lookup) {
-    return lookup != nullptr && start_time < lookup->time + kMaxRenameLookupInterval;
-  };
-  if (const HiddenLookup* const refusal = hidden_refusals_.Find(name.first);
-      is_recent(refusal) && refusal->name == name) {
-    hidden_refusals_.Erase(name.first);
-    co_return true;
-  }
-  bool is_refused = false;
-  const HiddenLookup* const parent = hidden_lookups_.Find(name.first);
-  const TimePoint parent_refusal_time = parent != nullptr ? parent->refusal_time : TimePoint::min();
-  const HiddenLookup* const previous = hidden_lookups_.Find(inode);
-  const TimePoint refusal_time = std::max(parent_refusal_time, previous ? previous->refusal_time : TimePoint::min());
-  if (is_recent(previous) && previous->name == name && previous->refusal_time == previous->time) {
-    last_hidden_repetition_ = {user_id, previous->refusal_time, runtime_.Now()};
-  }
-  // A lookup from before a refusal is not part of the repeated call, which has no attempt left. That call is taken to
-  // be this one if the refusal was of an ancestor, or if this user's repetition has been answered before `start_time`.
-  const HiddenRepetition& repetition = last_hidden_repetition_;
-  const bool follows_repetition = repetition.user_id == user_id && repetition.reply_time <= start_time;
-  const TimePoint call_start_time =
-      std::max(parent_refusal_time, follows_repetition ? repetition.refusal_time : TimePoint::min());
-  if (is_recent(previous) && previous->name != name && previous->time >= call_start_time) {
-    const Result<Attributes> source = co_await reader_.RunQuery(std::apply(MakePathLookup, previous->name));
-    is_refused = !source.ok() || source->inode != inode;
-  }
-  const TimePoint now = runtime_.Now();
-  hidden_lookups_.Insert(inode, {name, now, is_refused ? now : refusal_time});
-  // The repeated call must not be refused. Its permission check ends this record: see KernelCache::Bypass.
-  if (is_refused && may_be_cached) hidden_refusals_.Insert(name.first, {name, now});
-  co_return is_refused;
-}
-
 Task<bool> AttributeResolver::IsDirectoryCheck(pid_t thread_id, InodeId inode) {
-  if (thread_id == 0 || check_counts_.Find(inode) == nullptr ||
-      reader_.FindLeasedAttributes(GetAttributesQuery{inode})) {
+  if (check_counts_.Find(inode) == nullptr || reader_.FindLeasedAttributes(GetAttributesQuery{inode})) {
     co_return false;
   }
   co_return (co_await inspector_.FindRequestOrigin(thread_id)).is_permission_check;
@@ -170,7 +120,6 @@ Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id,
                                                                 bool is_directory_check) {
   const bool is_found_file = HasLookedUpFile(thread_id, inode);
   ForgetThread(thread_id);
-  if (thread_id == 0) hidden_refusals_.Erase(inode);
   size_t* const check_count = is_directory_check ? check_counts_.Find(inode) : nullptr;
   if (check_count != nullptr && ++*check_count % kChecksPerLeaseRequest == 0 &&
       lease_requests_.size() < kMaxLeaseRequestCount) {
@@ -179,7 +128,7 @@ Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id,
   const GetAttributesQuery query{inode, /*is_for_traversal=*/is_directory_check};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
                             co_await (is_found_file ? FetchFileAttributes(thread_id, inode) : reader_.RunQuery(query)));
-  if (S_ISREG(attributes.mode) && thread_id != 0) GetThread(thread_id).checked_file = attributes;
+  if (S_ISREG(attributes.mode)) GetThread(thread_id).checked_file = attributes;
   if (S_ISDIR(attributes.mode) && check_counts_.Find(inode) == nullptr) check_counts_.Insert(inode, 0);
   co_return attributes;
 }
@@ -217,18 +166,8 @@ void AttributeResolver::RecordInode(const Name& name, InodeId inode) {
   max_inodes_.Insert(name, known_inode != nullptr ? std::max(*known_inode, inode) : inode);
 }
 
-// The kernel has locked the source's directory, so no other rename is between its lookups. A later refusal for this one
-// would use up the only repetition of an unrelated call.
-void AttributeResolver::RecordFailedRename(const RenameEntry& rename) {
-  const Name source(rename.source_directory, rename.source_name);
-  const InodeId* const inode = max_inodes_.Find(source);
-  const HiddenLookup* const lookup = inode != nullptr ? hidden_lookups_.Find(*inode) : nullptr;
-  if (lookup != nullptr && lookup->name == source) hidden_lookups_.Erase(*inode);
-}
-
 void AttributeResolver::RecordMutation(const Operation& operation, const MutationResult& result) {
   const auto* rename = std::get_if<RenameEntry>(&operation);
-  if (rename != nullptr && result.attributes) hidden_lookups_.Erase(result.attributes->inode);
   // The result of an exchange names only one of its inodes.
   const bool is_inode_known = result.attributes && (rename == nullptr || rename->mode != RenameMode::kExchange);
   for (const OperationTarget& target : GetProperties(operation).targets) {

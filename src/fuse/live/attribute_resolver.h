@@ -39,7 +39,6 @@ class AttributeResolver {
   void ForgetThread(pid_t thread_id) { threads_.Erase(thread_id); }
   // Call it before the reply, with which the kernel caches the operation's new names.
   void RecordMutation(const Operation& operation, const MutationResult& result);
-  void RecordFailedRename(const RenameEntry& rename);
 
  private:
   using Name = std::pair<InodeId, std::string>;
@@ -58,20 +57,6 @@ class AttributeResolver {
     bool is_repeated_call = false;
   };
 
-  // The last lookup of an inode by a caller without a thread id.
-  struct HiddenLookup {
-    Name name;
-    TimePoint time;
-    TimePoint refusal_time = TimePoint::min();  // Of the last refused lookup of the inode or of an ancestor.
-  };
-
-  // A refused lookup of a caller without a thread id that the kernel has sent again.
-  struct HiddenRepetition {
-    uid_t user_id = 0;
-    TimePoint refusal_time = TimePoint::min();
-    TimePoint reply_time = TimePoint::min();
-  };
-
   // The reference is valid until the next suspension.
   Thread& GetThread(pid_t thread_id);
   // Sets `will_repeat` if the kernel is certain to send `lookup` again in this call.
@@ -80,8 +65,6 @@ class AttributeResolver {
   // attributes and the watch.
   Task<Result<Attributes>> FetchFileAttributes(pid_t thread_id, InodeId inode);
   Task<bool> IsRenameRace(pid_t thread_id);
-  // As IsRenameRace, for a caller without a thread id. The lookup of `name` has arrived at `start_time`.
-  Task<bool> MayBeHiddenRenameRace(uid_t user_id, Name name, InodeId inode, TimePoint start_time, bool may_be_cached);
   void RecordInode(const Name& name, InodeId inode);
 
   Runtime& runtime_;
@@ -90,16 +73,11 @@ class AttributeResolver {
   PermissionChecker& permissions_;
   InodeWatcher& watcher_;
   const bool uses_kernel_cache_;
-  LruCache<pid_t, Thread> threads_;  // Without the id 0, which stands for many threads.
+  LruCache<pid_t, Thread> threads_;
   // For a recently used name, no lower than any inode that the kernel may have under it. Inode ids only grow.
   LruCache<Name, InodeId> max_inodes_;
   // By directory. A GETATTR does not name the type of its inode, so only these are inspected.
   LruCache<InodeId, size_t> check_counts_;
-  LruCache<InodeId, HiddenLookup> hidden_lookups_;
-  // By directory, the name whose refused revalidation the kernel follows with a lookup, and no permission check
-  // between.
-  LruCache<InodeId, HiddenLookup> hidden_refusals_;
-  HiddenRepetition last_hidden_repetition_;
   TaskGroup lease_requests_;
 };
 

@@ -50,7 +50,7 @@ Task<Status> DeferredCalls::RunUnlessHeld(pid_t thread_id, VolumeClient& client,
                                           Task<Status> handler) {
   const bool is_repeated = repeated_calls_.Find(thread_id) != nullptr;
   if (is_repeated) repeated_calls_.Erase(thread_id);
-  if (!is_repeated && thread_id != 0 && !client.mutation_journal().HasInheritedMutation()) {
+  if (!is_repeated && !client.mutation_journal().HasInheritedMutation()) {
     co_return co_await client.RunWithHoldTimeout(hold_timeout, std::move(handler));
   }
   const Status status = co_await handler;

@@ -13,6 +13,8 @@ Task<Status> RunWriteAtSizeLimit(std::shared_ptr<OpenFile> file, Task<Status> ha
   co_return co_await handler;
 }
 
+Task<Status> FailChange(Status error) { co_return error; }
+
 }  // namespace
 
 Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, ChangeKind kind,
@@ -27,6 +29,7 @@ Task<Status> LiveFileSystem::RunWrite(fuse_req_t request, fuse_ino_t node, Buffe
       fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}, file.flags};
   Task<Status> handler = Write(request, node, std::move(data), offset, file);
   if (file.writepage) return RunChange(node, /*thread_id=*/0, file.fh, ChangeKind::kWrite, std::move(handler));
+  if (Status status = CheckPidNamespace(request); !status.ok()) handler = FailChange(std::move(status));
   if (part.range.offset + part.range.length == inspector().FindFileSizeLimit(part.thread_id)) {
     handler = RunWriteAtSizeLimit(FindOpenFile(node), std::move(handler));
   }
@@ -50,6 +53,7 @@ Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   Task<Status> handler =
       CopyFileRange(request, source, source_offset, source_file, target, target_offset, target_file, length, flags);
+  if (Status status = CheckPidNamespace(request); !status.ok()) handler = FailChange(std::move(status));
   if (target_offset + length == inspector().FindFileSizeLimit(thread_id)) {
     handler = RunWriteAtSizeLimit(FindOpenFile(target), std::move(handler));
   }

@@ -61,14 +61,7 @@ Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t si
 }
 
 Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
-  if (split_reads_ && part.thread_id == 0 && !allows_split_io_) {
-    if (!std::exchange(has_refused_foreign_read_, true)) {
-      LogWarning(
-          "refusing reads from outside this PID namespace, which this kernel could tear; mount in the host's "
-          "namespace, or with --allow-split-io");
-    }
-    co_return MakeError(ErrorCode::kNotSupported);
-  }
+  ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
                                                                           : ReadFully(part.inode.value(), part.range)));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
@@ -122,9 +115,6 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
   const bool is_cached = page_cache_.IsCached(part.inode);
   WriteData write{
       .inode = part.inode, .offset = part.range.offset, .is_append = (file.flags & O_APPEND) != 0 && !is_cached};
-  if (fuse_req_ctx(request)->pid == 0 && file.lock_owner != 0) {
-    hidden_writers_.RecordWrite(part.inode, file.lock_owner);
-  }
   co_await kernel_permissions_.WaitForUpdate(part.inode);
   Caller caller = GetCaller(request);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));

@@ -188,19 +188,15 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
     co_return MakeError(ErrorCode::kStale);
   }
   ROWAN_CO_RETURN_IF_ERROR(permission);
-  // A GETATTR without a thread id is certain to be of this call only if no other call can have reached the file.
-  if (needs_truncation && caller.thread_id() == 0 &&
-      (kernel_permissions_.Find(file.inode) != nullptr || open_files_.contains(file.inode))) {
-    co_return MakeError(ErrorCode::kStale);
-  }
   kernel_permissions_.RecordReply(file, open_files_.contains(file.inode));
   PendingHandle handle(*this, file.inode, flags);
-  if (caller.thread_id() != 0) handle.file().RecordOpener(handle.id(), inspector().FindProcess(caller.thread_id()));
+  handle.file().RecordOpener(handle.id(), inspector().FindProcess(caller.thread_id()));
   if (needs_truncation) pending_truncations_.Add(caller.thread_id(), file.inode, handle.id());
   co_return co_await handle.Reply(request, file, flags, /*has_entry=*/true);
 }
 
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   Caller caller = GetCaller(request);
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
   // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
@@ -269,10 +265,7 @@ Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, Se
   };
   const Result<Attributes> attributes = co_await MutateInode(request, change);
   if (attributes.code() != ErrorCode::kOutcomeUnknown) std::move(on_unknown_outcome).Cancel();
-  if (attributes.ok() && open_file && change.size == 0) {
-    open_file->ClearFailure();
-    hidden_writers_.ForgetFile(change.inode);
-  }
+  if (attributes.ok() && open_file && change.size == 0) open_file->ClearFailure();
   co_return attributes;
 }
 
@@ -281,10 +274,6 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   const auto open_file = FindOpenFile(node);
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   co_await open_file->RecordDescriptorClose(thread_id, file.fh, nodes_.GetNode(open_file->inode()));
-  if (thread_id == 0 && open_file->is_unfinished() && open_file->IsWritable(file.fh) &&
-      co_await hidden_writers_.RecordClose(request, open_file->inode(), file.lock_owner)) {
-    open_file->RecordFailure(UnfinishedCause::kWriterKilled);
-  }
   co_await lock_waiters_.RecordClose(inspector(), file.fh, file.lock_owner);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
   if (open_file->IsWritable(file.fh)) {
@@ -333,11 +322,7 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);
   mappable_files_.RemoveHandle(inode, handle);
-  if (file->IsWritable(handle) && co_await hidden_writers_.WaitForSuspects(inode)) {
-    file->RecordFailure(UnfinishedCause::kWriterKilled);
-  }
   co_await file->RemoveHandle(handle);
-  if (!file->has_writable_handles()) hidden_writers_.ForgetFile(inode);
   ForgetFileIfClosed(*file);
 }
 
@@ -398,6 +383,7 @@ Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_
 
 Task<Status> LiveFileSystem::RunLockCall(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
                                          bool waits) {
+  if (lock.type != LockType::kUnlocked) ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   const auto file = FindOpenFile(node);
   const auto call = file->BeginLockCall(lock);
   // It follows the reply. A successor repeats an unanswered request, and may answer it from the mutation journal.

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "rpc/schema/audit.h"
+#include "runtime/kernel_release.h"
 
 namespace rowan {
 namespace {
@@ -22,6 +23,19 @@ void WatchReply(InodeWatcher& watcher, Kernel& kernel, KernelPermissions& permis
                              [&permissions, inode = attributes.inode] { permissions.InvalidatePermissions(inode); });
 }
 
+// Before Linux 5.14, a new generation does not replace the dead inode of a directory that the kernel has removed (see
+// RemovedDirectories). So such a directory gets the first of its node ids that has not been removed.
+uint64_t FindUsableNode(const FuseConnection& connection, NodeMap nodes, InodeId directory) {
+  constexpr uint64_t kMaxSequence = 1024;
+  static const bool kComparesGenerations = IsKernelAtLeast("5.14");
+  uint64_t node = nodes.GetNode(directory);
+  for (uint64_t sequence = 0; !kComparesGenerations && sequence < kMaxSequence && connection.WasNodeRemoved(node);
+       ++sequence) {
+    node = nodes.GetAliasNode(directory, sequence);
+  }
+  return node;
+}
+
 }  // namespace
 
 LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client, NodeMap nodes,
@@ -30,7 +44,6 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       client_(client),
       nodes_(nodes),
       snapshots_(snapshots),
-      allows_split_io_(options.allows_split_io),
       watcher_(connection.runtime(), client, options.can_hold_leases,
                std::bind_front(&LiveFileSystem::UpdateKernel, this)),
       kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache, watcher_),
@@ -38,7 +51,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
                   std::bind_front(&InodeWatcher::IsContentCurrent, &watcher_)),
       mappable_files_(connection, nodes, client, page_cache_, options.mappable_patterns),
       moved_directories_(connection.runtime(), connection.inspector()),
-      pending_truncations_(connection.runtime(), *client.retained_memory()),
+      pending_truncations_(*client.retained_memory()),
       kernel_permissions_(connection, nodes, client),
       permissions_(client, kernel_permissions_, std::bind_front(&LiveFileSystem::IsOpenForWriting, this)),
       resolver_(connection.runtime(), client.reader(), connection.inspector(), permissions_, watcher_,
@@ -77,11 +90,22 @@ Task<> LiveFileSystem::UpdateKernel(Attributes attributes, bool includes_content
   if (includes_content) co_await page_cache_.RefreshFile(attributes);
 }
 
+Status LiveFileSystem::CheckPidNamespace(fuse_req_t request) {
+  if (fuse_req_ctx(request)->pid != 0) return {};
+  if (!std::exchange(has_refused_caller_, true)) {
+    LogWarning(
+        "refusing the calls of processes outside this mount's PID namespace with EACCES: mount in the host's PID "
+        "namespace, as with `hostPID: true` or `--pid=host`");
+  }
+  return MakeError(ErrorCode::kPermissionDenied);
+}
+
 void LiveFileSystem::RecordRefusal(const Status& status) {
   was_change_refused_ |= status.code == ErrorCode::kPermissionDenied || status.code == ErrorCode::kNotPermitted;
 }
 
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
   const Status permission = co_await permissions_.CheckMutation(caller, operation);
@@ -95,9 +119,6 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
       co_await (is_as_nobody ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
   RecordRefusal(result.status());
   moved_directories_.EndRepetition(caller.thread_id());
-  if (const auto* rename = std::get_if<RenameEntry>(&operation); rename && result.code() == ErrorCode::kNotFound) {
-    resolver_.RecordFailedRename(*rename);
-  }
   if (!result.ok()) co_return result;
   resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
@@ -143,18 +164,18 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
   const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
+  if (Status status = CheckPidNamespace(request); !status.ok())
+    co_return co_await ReplyLookupError(request, lookup, status);
   const bool is_in_alias = connection().GetCurrentNode() != nodes_.GetNode(lookup.directory);
   if (!is_in_alias) moved_directories_.RecordUse(caller.thread_id(), lookup.directory);
   Result<Attributes> found = co_await resolver_.AnswerLookup(caller, lookup);
   if (found.code() == ErrorCode::kStale) kernel_cache_.Bypass(lookup.directory);
-  if (found.code() == ErrorCode::kStale && caller.thread_id() == 0) moved_directories_.RecordRepetition(0);
   if (found.code() == ErrorCode::kNotFound && lookup.name == kSnapshotListName) {
     co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
                                                nodes_.GetNode(lookup.directory));
   }
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
-  co_await pending_truncations_.WaitForHiddenCreator(found->inode);
   co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
   if (S_ISDIR(found->mode)) co_await kernel_cache_.WaitForRevokedTimeouts(found->inode);
   if (S_ISDIR(found->mode) &&
@@ -162,6 +183,12 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
        co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, is_in_alias, lookup.name,
                                               found->inode))) {
     co_return ReplyEntry(request, moved_directories_.MakeAliasEntry(nodes_, lookup.directory, is_in_alias, *found));
+  }
+  if (const uint64_t node = S_ISDIR(found->mode) ? FindUsableNode(connection(), nodes_, found->inode) : 0;
+      node != 0 && node != nodes_.GetNode(found->inode)) {
+    fuse_entry_param entry = MakeEntry(*found, nodes_.GetNode(found->inode), 0);
+    entry.ino = node;
+    co_return ReplyEntry(request, entry);
   }
   // With a cached name, a squashed root would pass the directory unchecked.
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
@@ -205,6 +232,7 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
 }
 
 Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), S_IROTH));
   const InodeId inode(node);

@@ -9,7 +9,6 @@
 #include "fuse/device/file_system.h"
 #include "fuse/live/append_parts.h"
 #include "fuse/live/attribute_resolver.h"
-#include "fuse/live/hidden_writers.h"
 #include "fuse/live/kernel_cache.h"
 #include "fuse/live/live_mount.h"
 #include "fuse/live/lock_waiters.h"
@@ -75,6 +74,9 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
   // As InodeWatcher::KernelUpdater.
   Task<> UpdateKernel(Attributes attributes, bool includes_content);
+  // Refuses a caller outside this process's PID namespace. All of them have the thread id 0, so their calls cannot be
+  // told apart or inspected. The kernel's own requests have that id too, so it is only for those that begin a call.
+  Status CheckPidNamespace(fuse_req_t request);
   void RecordRefusal(const Status& status);
   // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
@@ -174,8 +176,7 @@ class LiveFileSystem final : public FileSystem {
   VolumeClient& client_;
   const NodeMap nodes_;
   SnapshotFileSystem& snapshots_;
-  const bool allows_split_io_;
-  bool has_refused_foreign_read_ = false;
+  bool has_refused_caller_ = false;
   bool was_change_refused_ = false;
   InodeWatcher watcher_;
   KernelCache kernel_cache_;
@@ -194,7 +195,6 @@ class LiveFileSystem final : public FileSystem {
   std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   std::set<InodeId> refused_closes_;
-  HiddenWriters hidden_writers_{runtime()};
   size_t release_count_ = 0;  // Of unanswered RELEASE requests.
   TaskGroup close_retries_;
   TaskGroup handle_removals_;

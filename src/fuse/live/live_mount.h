@@ -23,10 +23,6 @@ struct LiveMountOptions : MountOptions {
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
   // programs use deep paths (journal/kernel-cache.md).
   bool uses_kernel_cache = false;
-  // On a kernel that splits calls, lets processes outside the mount's PID namespace read. It is off by default because
-  // such threads cannot be told apart, so two that share an open file could get torn reads. Turn it on for a mount in
-  // a container that cannot join the host's namespace (journal/old-kernels.md).
-  bool allows_split_io = false;
   // The names of the files that allow MAP_SHARED: see MappableFiles.
   std::vector<std::string> mappable_patterns;
   bool can_hold_leases = true;  // ServeLiveMount sets it from the pool's options.

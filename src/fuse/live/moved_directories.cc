@@ -79,7 +79,7 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, bool is
   const bool may_need_move = (is_parent_known && *known_parent != parent) || last || is_parent_alias;
   // The usual node's place if this lookup does not move it.
   const InodeId old_parent = last ? last->old_parent : is_parent_known ? *known_parent : InodeId();
-  const RequestOrigin origin = thread_id != 0 ? co_await inspector_.FindRequestOrigin(thread_id) : RequestOrigin();
+  const RequestOrigin origin = co_await inspector_.FindRequestOrigin(thread_id);
   // A revalidation moves no entry, and an alias would make the kernel drop a valid one with the mounts below it.
   if (origin.is_of_renamed_entry) {
     if (origin.is_first_lookup) parents_.Insert(directory, InodeId());
@@ -98,7 +98,7 @@ Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, bool is
   if (needs_alias) {
     lookups_.Erase({thread_id, directory});
     // The time must not expire between those paths.
-    if (has_failed || (is_in_repeated_call && is_host_renaming && thread_id != 0)) RecordRepetition(thread_id);
+    if (has_failed || (is_in_repeated_call && is_host_renaming)) RecordRepetition(thread_id);
   } else if (may_need_move || (is_host_renaming && (origin.is_first_lookup || (origin.is_known && !is_parent_known)))) {
     // The revalidated entry may be an alias, or another directory's. A first lookup then follows.
     // Without an alias, a revalidation after a first lookup shows that the move has succeeded.
@@ -143,10 +143,10 @@ void MovedDirectories::RecordRename(pid_t thread_id, InodeId source_directory, I
   last_rename_time_ = runtime_.Now();
 }
 
-// The thread id 0 stands for many calls. While another thread renames, the moves of the next call would fail too.
+// While another thread renames, the moves of the next call would fail too.
 void MovedDirectories::EndRepetition(pid_t thread_id) {
   const TimePoint rename_time = thread_id == last_renaming_thread_id_ ? other_rename_time_ : last_rename_time_;
-  if (thread_id != 0 && runtime_.Now() >= rename_time + kRepetitionTimeout) repetition_times_.Erase(thread_id);
+  if (runtime_.Now() >= rename_time + kRepetitionTimeout) repetition_times_.Erase(thread_id);
 }
 
 void MovedDirectories::RecordMutation(const Operation& operation, const MutationResult& result) {

@@ -41,7 +41,7 @@ class MovedDirectories {
   void EndRepetition(pid_t thread_id);
   // Whether the thread's present call may have had such a refusal or a failed move, so that the kernel will not repeat
   // it again.
-  bool MayBeRepeatedCall(pid_t thread_id) { return thread_id != 0 && HasRecentRepetition(thread_id); }
+  bool MayBeRepeatedCall(pid_t thread_id) { return HasRecentRepetition(thread_id); }
   fuse_entry_param MakeAliasEntry(NodeMap nodes, InodeId parent, bool is_parent_alias, const Attributes& directory);
   // Call it before the reply, with which the kernel creates or moves the operation's entries.
   void RecordMutation(const Operation& operation, const MutationResult& result);

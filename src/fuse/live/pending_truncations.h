@@ -16,23 +16,19 @@
 
 #include "base/ids.h"
 #include "client/state/retained_memory.h"
-#include "runtime/synchronization.h"
 
 namespace rowan {
 
 class PendingTruncations {
  public:
-  PendingTruncations(Runtime& runtime, RetainedMemory& memory);
+  explicit PendingTruncations(RetainedMemory& memory);
 
   enum class Trigger : uint8_t { kGetAttributes, kGetCapabilities };
 
-  // `thread_id` may be 0, which stands for many threads, only if the kernel does not have `inode` yet.
   void Add(pid_t thread_id, InodeId inode, uint64_t handle, Trigger trigger = Trigger::kGetAttributes);
   // The handle for which `inode` must be truncated before the thread's `trigger` request is answered.
   std::optional<uint64_t> FindHandle(pid_t thread_id, InodeId inode, Trigger trigger = Trigger::kGetAttributes) const;
   void Remove(uint64_t handle);
-  // Call it before a LOOKUP returns `inode`, so that only the creator can send a GETATTR with the thread id 0.
-  Task<> WaitForHiddenCreator(InodeId inode);
 
  private:
   struct Truncation {
@@ -44,9 +40,7 @@ class PendingTruncations {
     static constexpr size_t kBaseFieldCount = 3;
   };
 
-  Runtime& runtime_;
   RetainedMemory& memory_;
-  WaitQueue removed_;
   std::map<uint64_t, std::pair<Truncation, RetainedRecord>> truncations_;  // By handle.
 };
 

@@ -38,10 +38,6 @@ SplitReads::SplitReads(Runtime& runtime, CallerInspector& inspector, ViewReader&
       remainders_(kMaxRemainderBytes),
       refusal_count_(runtime.metrics().GetValue("fuse_interrupted_split_reads_total")) {}
 
-SplitReads::Key SplitReads::MakeKey(const CallPart& part, uint64_t offset) {
-  return {part.thread_id, part.handle, part.thread_id == 0 ? offset : 0};
-}
-
 SplitReads::Position SplitReads::FindPosition(const CallLayout& layout, const CallPart& part,
                                               const Sequence& sequence) {
   std::vector<size_t> indexes = layout.ListPossibleIndexes(part.range);
@@ -55,7 +51,7 @@ SplitReads::Position SplitReads::FindPosition(const CallLayout& layout, const Ca
 
 Task<Result<BufferList>> SplitReads::Read(CallPart part) {
   if (part.IsOfExecutedProgram()) co_return co_await read_range_(part.inode, part.range);
-  const Key key = MakeKey(part, part.range.offset);
+  const Key key{part.thread_id, part.handle};
   Sequence* const stored_sequence = sequences_.Find(key);
   const bool may_lack_first_part = has_unknown_first_parts_ && stored_sequence == nullptr;
   Sequence sequence = stored_sequence != nullptr ? std::exchange(*stored_sequence, {}) : Sequence{};
@@ -145,7 +141,7 @@ void SplitReads::RecordPart(const CallPart& part, Sequence sequence, const Buffe
   if (length < request_page_count_) return;  // Each page of a full request has at least one byte.
   sequence.end_offset = part.range.offset + length;
   sequence.parts.push_back({length, ComputeDataChecksum(data.Slice(0, length)), min_version});
-  const Key key = MakeKey(part, sequence.end_offset);
+  const Key key{part.thread_id, part.handle};
   if (sequence.call) remainders_.Insert(key, SliceAvailableBytes(data, length, data.size()), data.size());
   sequences_.Insert(key, std::move(sequence));
 }

@@ -28,7 +28,7 @@ class SplitReads {
 
  private:
   // The thread and the handle. Threads outside this process's namespace have id 0, and are told apart by offset.
-  using Key = std::tuple<pid_t, uint64_t, uint64_t>;
+  using Key = std::pair<pid_t, uint64_t>;  // A thread and a handle.
   struct AnsweredPart {
     size_t length = 0;
     uint64_t checksum = 0;
@@ -43,7 +43,6 @@ class SplitReads {
   };
   enum class Position : uint8_t { kFirst, kContinuation, kUnknown };
 
-  static Key MakeKey(const CallPart& part, uint64_t offset);
   static Position FindPosition(const CallLayout& layout, const CallPart& part, const Sequence& sequence);
   // Fails with kInterrupted unless the result is of one version with the parts of `sequence` that may belong to its
   // call. It removes the others.

@@ -72,8 +72,8 @@ Task<Status> WritePauses::RunWrite(InodeId inode, pid_t thread_id, Task<Status> 
 
 Task<std::shared_ptr<void>> WritePauses::PauseWrites(InodeId inode, pid_t thread_id) {
   Runtime& runtime = kernel_.runtime();
-  // The thread's earlier call has ended without a check. Hidden threads share the id 0.
-  if (const auto earlier = FindUncheckedPause(inode, thread_id); earlier != pauses_.end() && thread_id != 0) {
+  // The thread's earlier call has ended without a check.
+  if (const auto earlier = FindUncheckedPause(inode, thread_id); earlier != pauses_.end()) {
     pauses_.erase(earlier);
   }
   for (auto pause = pauses_.begin(); pause != pauses_.end();) {
