@@ -10,5 +10,8 @@
 - **Cost:** A job cannot raise these limits. Its timer slack is up to 17 us longer. Once a mount has had a pin, each
   lookup of `current` by an unpinned process reads a file of `/proc`.
 - **Open:** a job can overwrite each attribute that its descendants inherit. Only a mount that root has made can read the timer slack.
+- **Rejected:** a cgroup for each job. It needs delegation, so most unprivileged jobs and all in containers would be refused, and a
+  JVM would read its memory limit from that child cgroup. A user namespace or a seccomp filter makes the tag permanent, but
+  disables `sudo`, `fusermount3` and `newuidmap` in the job. A privileged job already has a mount namespace with a fixed `current`.
 - **Test:** `test_orphaned_job_keeps_its_tag`, `test_job_that_cannot_be_tagged_does_not_start`.
 - **Expected failure:** `test_orphaned_job_that_sets_its_hard_limits_and_timer_slack_keeps_its_tag`.
