@@ -59,14 +59,14 @@ void SignaledWriters::RecordChange(pid_t thread_id, uint64_t handle, bool has_un
   for (auto& [key, writer] : writers_) {
     if (writer.signal_count_at_last_change && is_continued(key)) writer.signal_count_at_last_change = signal_count;
   }
-  for (auto& [key, suspect] : suspects_) {
-    if (is_continued(key) && std::exchange(suspect.has_abandoned_file, false)) StartExpiration();
+  for (auto& [key, candidate] : kill_candidates_) {
+    if (is_continued(key) && std::exchange(candidate.has_abandoned_file, false)) StartExpiration();
   }
   if (process_id == 0) return;
   Writer& writer = InsertWriter({process_id, handle}, signal_count);
   if (has_unsynced_data) writer.signal_count_at_last_change = signal_count;
   // It has closed only a duplicate of its descriptor, so another close follows.
-  if (suspects_.erase({process_id, handle}) > 0) on_acquittal_();
+  if (kill_candidates_.erase({process_id, handle}) > 0) on_candidates_removed_();
 }
 
 void SignaledWriters::RecordSync() {
@@ -97,37 +97,37 @@ void SignaledWriters::RecordClose(pid_t thread_id, uint64_t handle, const std::m
   const Writer& writer = found->second;
   const HandledSignals signals = inspector_.FindHandledSignals(process_id);
   if (std::max(signals.last_termination, signals.last_hangup) <= writer.signal_count_at_first_change) return;
-  suspects_[key] = {inspector_.MonitorProcess(process_id), runtime_.Now() + kExitTimeout,
-                    signals.last_termination > writer.signal_count_at_last_change.value_or(UINT64_MAX)};
+  kill_candidates_[key] = {inspector_.MonitorProcess(process_id), runtime_.Now() + kExitTimeout,
+                           signals.last_termination > writer.signal_count_at_last_change.value_or(UINT64_MAX)};
   StartExpiration();
 }
 
 void SignaledWriters::ForgetHandle(uint64_t handle) {
   const auto has_handle = [handle](const auto& entry) { return entry.first.second == handle; };
   std::erase_if(writers_, has_handle);
-  std::erase_if(suspects_, has_handle);
+  std::erase_if(kill_candidates_, has_handle);
 }
 
 void SignaledWriters::ForgetSignals() {
-  suspects_.clear();
+  kill_candidates_.clear();
   for (auto& [key, writer] : writers_) writer = {inspector_.CountSignals()};
 }
 
-bool SignaledWriters::HasSuspects(uint64_t handle) const {
-  return std::ranges::any_of(suspects_, [handle](const auto& entry) { return entry.first.second == handle; });
+bool SignaledWriters::HasKillCandidates(uint64_t handle) const {
+  return std::ranges::any_of(kill_candidates_, [handle](const auto& entry) { return entry.first.second == handle; });
 }
 
-std::optional<bool> SignaledWriters::CountsAsKilled(const Suspect& suspect) const {
-  if (suspect.has_abandoned_file) return true;
-  const std::optional<bool> has_failed = suspect.monitor->HasFailed();
-  return has_failed || runtime_.Now() < suspect.deadline ? has_failed : false;
+std::optional<bool> SignaledWriters::CountsAsKilled(const KillCandidate& candidate) const {
+  if (candidate.has_abandoned_file) return true;
+  const std::optional<bool> has_failed = candidate.monitor->HasFailed();
+  return has_failed || runtime_.Now() < candidate.deadline ? has_failed : false;
 }
 
-Task<bool> SignaledWriters::WaitForSuspects(uint64_t handle) {
+Task<bool> SignaledWriters::WaitForKillCandidates(uint64_t handle) {
   for (Duration interval = kMinExitPollInterval;; interval = std::min(2 * interval, kMaxExitPollInterval)) {
     bool is_decided = true;
-    for (const auto& [key, suspect] : suspects_) {
-      const std::optional<bool> is_killed = key.second == handle ? CountsAsKilled(suspect) : false;
+    for (const auto& [key, candidate] : kill_candidates_) {
+      const std::optional<bool> is_killed = key.second == handle ? CountsAsKilled(candidate) : false;
       if (is_killed == true) co_return true;
       is_decided &= is_killed.has_value();
     }
@@ -139,20 +139,20 @@ Task<bool> SignaledWriters::WaitForSuspects(uint64_t handle) {
 void SignaledWriters::StartExpiration() {
   if (expirations_.size() > 0) return;
   const uint64_t request_id = std::exchange(current_task_context, 0);
-  expirations_.Spawn(ExpireSuspects());
+  expirations_.Spawn(ExpireKillCandidates());
   current_task_context = request_id;
 }
 
-Task<> SignaledWriters::ExpireSuspects() {
+Task<> SignaledWriters::ExpireKillCandidates() {
   for (bool is_decided = false; !is_decided;) {
     co_await runtime_.Sleep(kMaxExitPollInterval);
     is_decided = true;
-    const size_t removed_count = std::erase_if(suspects_, [&](const auto& entry) {
+    const size_t removed_count = std::erase_if(kill_candidates_, [&](const auto& entry) {
       const std::optional<bool> is_killed = CountsAsKilled(entry.second);
       is_decided &= is_killed.has_value();
       return is_killed == false;
     });
-    if (removed_count > 0) on_acquittal_();
+    if (removed_count > 0) on_candidates_removed_();
   }
 }
 

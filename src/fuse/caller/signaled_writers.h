@@ -16,9 +16,9 @@ class SignaledWriters {
  public:
   static constexpr uint64_t kUnknownHandle = 0;
 
-  // `on_acquittal` runs when suspects have been removed because they have survived or succeeded.
-  SignaledWriters(Runtime& runtime, CallerInspector& inspector, std::function<void()> on_acquittal)
-      : runtime_(runtime), inspector_(inspector), on_acquittal_(std::move(on_acquittal)) {}
+  // `on_candidates_removed` runs when kill candidates have been removed because they have survived or succeeded.
+  SignaledWriters(Runtime& runtime, CallerInspector& inspector, std::function<void()> on_candidates_removed)
+      : runtime_(runtime), inspector_(inspector), on_candidates_removed_(std::move(on_candidates_removed)) {}
 
   // For any change, also one that names no handle, such as a creation.
   void AddWriter(pid_t thread_id);
@@ -34,10 +34,10 @@ class SignaledWriters {
   void ForgetWriters() { writers_.clear(); }
 
   // Whether a writer has closed the file after a signal, and may still count as killed.
-  bool has_suspects() const { return !suspects_.empty(); }
-  bool HasSuspects(uint64_t handle) const;
-  // For the RELEASE of `handle`. Returns whether one of its suspects counts as killed.
-  Task<bool> WaitForSuspects(uint64_t handle);
+  bool has_kill_candidates() const { return !kill_candidates_.empty(); }
+  bool HasKillCandidates(uint64_t handle) const;
+  // For the RELEASE of `handle`. Returns whether one of its kill candidates counts as killed.
+  Task<bool> WaitForKillCandidates(uint64_t handle);
 
  private:
   using WriterKey = std::pair<pid_t, uint64_t>;  // A process and a handle.
@@ -49,7 +49,7 @@ class SignaledWriters {
     std::optional<uint64_t> signal_count_at_last_change;  // Set only while the writer has unsynced data.
     uint64_t max_presumed_handle = 0;
   };
-  struct Suspect {
+  struct KillCandidate {
     std::shared_ptr<ProcessMonitor> monitor;
     TimePoint deadline;  // A process that still runs then has survived the signal.
     bool has_abandoned_file = false;
@@ -58,17 +58,17 @@ class SignaledWriters {
   pid_t FindProcess(pid_t thread_id);
   Writer& InsertWriter(WriterKey key, uint64_t signal_count);
   void MergeWriter(WriterKey key, const Writer& source);
-  // Empty while the suspect runs and its deadline has not passed.
-  std::optional<bool> CountsAsKilled(const Suspect& suspect) const;
+  // Empty while the candidate runs and its deadline has not passed.
+  std::optional<bool> CountsAsKilled(const KillCandidate& candidate) const;
   void StartExpiration();
-  // A handle can outlive its suspects by hours, and a successor would take them for killed.
-  Task<> ExpireSuspects();
+  // A handle can outlive its kill candidates by hours, and a successor would take them for killed.
+  Task<> ExpireKillCandidates();
 
   Runtime& runtime_;
   CallerInspector& inspector_;
-  std::function<void()> on_acquittal_;
+  std::function<void()> on_candidates_removed_;
   std::map<WriterKey, Writer> writers_;
-  std::map<WriterKey, Suspect> suspects_;
+  std::map<WriterKey, KillCandidate> kill_candidates_;
   std::pair<pid_t, pid_t> last_writer_ids_;  // Its thread and its process, which spares a read of /proc.
   TaskGroup expirations_;
 };

@@ -19,8 +19,6 @@ constexpr Duration kMaxFinishDelay = 5ms;
 // A file that is reopened at once keeps a mark of up to this age, which saves a commit. An older mark must end, or a
 // drain could never stop that writer.
 constexpr Duration kMaxContinuedMarkAge = 100ms;
-// The writes of a copy over SMB are multiples of this size, except for the last one.
-constexpr uint64_t kSmbCopyAlignmentBytes = 64 * kKiB;
 // Plus a process id. The kernel's lock owners are pseudorandom.
 constexpr uint64_t kSambaLockOwnerBase = uint64_t{0x736d6264} << 32;
 
@@ -38,20 +36,19 @@ bool HasFallback(ChangeKind kind, const Status& error) {
 }  // namespace
 
 OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, InodeId inode)
-    : runtime_(kernel.runtime()), inspector_(kernel.inspector()), client_(client), state_{inode} {}
+    : runtime_(kernel.runtime()),
+      client_(client),
+      state_{inode},
+      killed_writers_(runtime_, kernel.inspector(),
+                      {state_.handles, state_.awaits_first_data, state_.writers, state_.empty_file_holders,
+                       state_.openers, state_.has_unsynced_data, state_.announced_size, state_.max_write_end_offset},
+                      [this] { RetainState(); }) {}
 
 OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
     : OpenFile(kernel, client, record.Load<State>().inode) {
   state_ = record.Load<State>();
   record_ = std::move(record);
-  for (const auto& [handle, is_writable] : state_.handles) {
-    if (!is_writable) continue;
-    for (const pid_t thread_id : state_.writers.mapper_thread_ids) unclosed_writers_.AddMapper(thread_id, handle);
-  }
-  for (const pid_t process_id : state_.writers.process_ids) {
-    signaled_writers_.RecordChange(process_id, SignaledWriters::kUnknownHandle,
-                                   state_.has_unsynced_data && !state_.awaits_first_data);
-  }
+  killed_writers_.RestoreWriters();
   if (!has_writable_handles()) BeginClose();
   if (has_pending_unlocks()) StartUnlocks({});
 }
@@ -59,8 +56,8 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
 void OpenFile::RetainState() {
   const std::optional<UnfinishedCause> failure =
       std::exchange(state_.failure, std::max(state_.failure, GetProvisionalFailure()));
-  // A successor could not learn how a suspect ends.
-  if (!state_.failure && signaled_writers_.has_suspects()) state_.failure = UnfinishedCause::kWriterKilled;
+  // A successor could not learn how a kill candidate ends.
+  if (!state_.failure && killed_writers_.has_kill_candidates()) state_.failure = UnfinishedCause::kWriterKilled;
   record_.Store(state_);
   state_.failure = failure;
 }
@@ -85,12 +82,6 @@ void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
 
 void OpenFile::ConfirmHandle(uint64_t handle) {
   state_.pending_handles.erase(handle);
-  RetainState();
-}
-
-void OpenFile::RecordOpener(uint64_t handle, pid_t process_id) {
-  if (process_id == 0 || !IsWritable(handle)) return;
-  state_.openers[handle] = process_id;
   RetainState();
 }
 
@@ -137,19 +128,17 @@ Task<> OpenFile::ReleaseLocks(uint64_t handle) {
 }
 
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
-  if (HasSignaledWriters(handle)) {
-    co_await ReleaseLocks(handle);  // They must not last until a suspect has exited.
-    const bool has_killed_writer = co_await signaled_writers_.WaitForSuspects(handle);
+  const bool had_kill_candidates = HasSignaledWriters(handle);
+  if (had_kill_candidates) {
+    co_await ReleaseLocks(handle);  // They must not last until a kill candidate has exited.
+    const bool has_killed_writer = co_await killed_writers_.WaitForKillCandidates(handle);
     // A change that the signal has made fail is the more exact cause.
     if (has_killed_writer && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
-    signaled_writers_.ForgetHandle(handle);
-    RetainState();
-  } else {
-    signaled_writers_.ForgetHandle(handle);
   }
   const bool was_writable = std::exchange(state_.handles[handle], false);
   state_.failed_handles.erase(handle);
-  if (was_writable && unclosed_writers_.RecordRelease(handle)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (killed_writers_.RecordRelease(handle, was_writable)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (had_kill_candidates) RetainState();
   if (!has_writable_handles()) BeginClose();
   co_await ReleaseLocks(handle);
   if (was_writable && has_pending_close_) co_await client_.WaitForNextMutation(kMaxFinishDelay);
@@ -160,7 +149,6 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
-  state_.openers.erase(handle);
   untruncated_handles_.erase(handle);
   state_.pending_handles.erase(handle);
   state_.page_write_errors.erase(handle);
@@ -179,7 +167,7 @@ Task<> OpenFile::BeginChange(pid_t thread_id) {
   }
   if (finish_mutex_.available() == 0) const auto permit = co_await finish_mutex_.Acquire();
   MarkUnfinished(thread_id);
-  if (thread_id == 0 && state_.writers.HasKilledMapper(inspector_)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (thread_id == 0 && killed_writers_.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
 Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> change) {
@@ -190,15 +178,13 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind ki
     MarkUnfinished(/*thread_id=*/0);
     RecordFailure(UnfinishedCause::kWriteFailed);
   };
-  // Only `write` advances `max_write_end_offset`.
-  if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation) state_.announced_size = 0;
+  // Only `write` reports its end offset.
+  if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation)
+    killed_writers_.SetAnnouncedSize(0);
   co_await BeginChange(thread_id);
   is_opening_ = false;
-  PromoteOpener(thread_id, handle);
   const bool has_data = kind != ChangeKind::kAllocation && kind != ChangeKind::kTruncation;
-  const bool has_unsynced_data = has_data && kind != ChangeKind::kSyncedWrite;
-  signaled_writers_.RecordChange(thread_id, handle, has_unsynced_data);
-  if (has_unsynced_data && thread_id != 0 && !std::exchange(state_.has_unsynced_data, true)) RetainState();
+  killed_writers_.RecordChange(thread_id, handle, /*has_unsynced_data=*/has_data && kind != ChangeKind::kSyncedWrite);
   const Status status = co_await change;
   if (status.ok() && has_data && (state_.awaits_first_data || provisional_failure_)) {
     state_.awaits_first_data = false;
@@ -212,43 +198,16 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind ki
   co_return status;
 }
 
-// It is no unclosed writer, because it may have closed its descriptor already.
-void OpenFile::PromoteOpener(pid_t thread_id, uint64_t handle) {
-  const auto opener = state_.openers.find(handle);
-  if (opener == state_.openers.end()) return;
-  // The kernel writes a page through any writable handle.
-  if (thread_id == 0 && std::ranges::count(state_.handles | std::views::values, true) > 1) return;
-  const std::set<pid_t>& writer_ids = state_.writers.process_ids;
-  if (!writer_ids.contains(opener->second)) {
-    std::erase_if(opener_only_process_ids_, [&](pid_t process_id) { return !writer_ids.contains(process_id); });
-    opener_only_process_ids_.insert(opener->second);
-  }
-  state_.writers.AddWriter(inspector_, opener->second);
-  if (opener->second != thread_id) signaled_writers_.AddWriter(opener->second);
-  state_.openers.erase(opener);
-  RetainState();
-}
-
-void OpenFile::RecordSync() {
-  signaled_writers_.RecordSync();
-  if (std::exchange(state_.has_unsynced_data, false)) RetainState();
-}
-
 void OpenFile::MarkUnfinished(pid_t thread_id) {
   if (!std::exchange(state_.is_unfinished, true)) mark_time_ = runtime_.Now();
   has_pending_close_ = false;
-  if (thread_id != 0) {
-    state_.writers.AddWriter(inspector_, thread_id);
-    if (!opener_only_process_ids_.empty()) opener_only_process_ids_.erase(inspector_.FindProcess(thread_id));
-    unclosed_writers_.AddWriter(thread_id);
-    signaled_writers_.AddWriter(thread_id);
-  }
+  killed_writers_.AddWriter(thread_id);
   RetainState();
 }
 
 void OpenFile::RecordCreation(pid_t thread_id) {
   state_.awaits_first_data = true;
-  state_.empty_file_holders = {};
+  killed_writers_.ForgetEmptyFileHolders();
   MarkUnfinished(thread_id);
   ExpectDescriptor();
 }
@@ -259,30 +218,20 @@ void OpenFile::RecordProvisionalFailure(UnfinishedCause cause) {
 }
 
 std::optional<UnfinishedCause> OpenFile::GetProvisionalFailure() const {
-  if (!state_.awaits_first_data || !state_.empty_file_holders.HasKilledWriter()) return provisional_failure_;
+  if (!killed_writers_.HasKilledEmptyFileHolder()) return provisional_failure_;
   return std::max<std::optional<UnfinishedCause>>(provisional_failure_, UnfinishedCause::kWriterKilled);
 }
 
 void OpenFile::RecordTruncation(uint64_t handle, uint64_t size) {
-  state_.announced_size = state_.awaits_first_data && state_.samba_handles.contains(handle) ? size : 0;
-  state_.max_write_end_offset = 0;
-}
-
-// The CLOSE for a crashed application is a regular one. But a program that copies a file sets its size first.
-bool OpenFile::IsAbandonedSmbCopy() const {
-  const uint64_t end_offset = state_.max_write_end_offset;
-  return end_offset > 0 && end_offset < state_.announced_size && end_offset % kSmbCopyAlignmentBytes == 0;
+  killed_writers_.SetAnnouncedSize(state_.awaits_first_data && state_.samba_handles.contains(handle) ? size : 0);
 }
 
 void OpenFile::BeginClose() {
-  if (IsAbandonedSmbCopy() && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
-  state_.announced_size = 0;
+  if (killed_writers_.RecordLastClose() && !state_.failure) RecordFailure(UnfinishedCause::kWriterKilled);
   if (std::exchange(is_opening_, false)) RecordFailure(UnfinishedCause::kWriteFailed);
   const std::optional<UnfinishedCause> cause = GetProvisionalFailure();
   provisional_failure_.reset();
   state_.awaits_first_data = false;
-  state_.has_unsynced_data = false;
-  signaled_writers_.ForgetWriters();
   if (cause) RecordFailure(*cause);
   has_pending_close_ = state_.is_unfinished;
 }
@@ -296,10 +245,7 @@ void OpenFile::ClearFailure() {
   state_.failure.reset();
   provisional_failure_.reset();
   state_.awaits_first_data = has_writable_handles();
-  state_.empty_file_holders = {};
-  state_.announced_size = 0;
-  state_.has_unsynced_data = false;
-  signaled_writers_.ForgetSignals();
+  killed_writers_.ForgetEarlierWriting();
   state_.failed_handles.clear();
   untruncated_handles_.clear();
   RetainState();
@@ -347,29 +293,12 @@ void OpenFile::ForgetPageWriteError(uint64_t handle) {
 
 Task<> OpenFile::RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_t node) {
   if (!state_.is_unfinished) co_return;
-  if (!IsWritable(handle) && !opener_only_process_ids_.empty() &&
-      opener_only_process_ids_.contains(inspector_.FindProcess(thread_id))) {
-    co_return;
-  }
-  if (state_.writers.RecordClose(inspector_, thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (killed_writers_.RecordDescriptorClose(thread_id, handle)) RecordFailure(UnfinishedCause::kWriterKilled);
   if (!IsWritable(handle)) co_return;
   is_opening_ = false;
-  unclosed_writers_.RecordClose(thread_id);
-  signaled_writers_.RecordClose(thread_id, handle, state_.handles);
-  if (signaled_writers_.has_suspects()) RetainState();
   // An empty file with a lock is a lock file, which no holder was to write.
   if (!state_.awaits_first_data || state_.lock_handles.size() > (may_have_cache_lock() ? 1 : 0)) co_return;
-  const bool is_opener = thread_id != 0 && state_.writers.process_ids.contains(inspector_.FindProcess(thread_id));
-  co_await state_.empty_file_holders.RecordClose(inspector_, thread_id, node, is_opener);
-  RetainState();
-}
-
-void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
-  if (!IsWritable(handle)) return;
-  state_.writers.AddMapper(inspector_, thread_id);
-  if (!opener_only_process_ids_.empty()) opener_only_process_ids_.erase(inspector_.FindProcess(thread_id));
-  unclosed_writers_.AddMapper(thread_id, handle);
-  RetainState();
+  co_await killed_writers_.RecordEmptyFileClose(thread_id, node);
 }
 
 Task<Status> OpenFile::Finish() {
@@ -405,10 +334,7 @@ Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool
   if (result.ok()) {
     RecordResult(*result);
     write_end_offset_ = result->range.offset + result->range.length;
-    if (state_.announced_size > 0 && write_end_offset_ > state_.max_write_end_offset) {
-      state_.max_write_end_offset = write_end_offset_;
-      RetainState();
-    }
+    killed_writers_.RecordWriteEnd(write_end_offset_);
   }
   co_return result.status();
 }

@@ -6,10 +6,7 @@
 #include <utility>
 
 #include "client/volume_client.h"
-#include "fuse/caller/empty_file_holders.h"
-#include "fuse/caller/signaled_writers.h"
-#include "fuse/caller/unclosed_writers.h"
-#include "fuse/caller/writer_processes.h"
+#include "fuse/caller/killed_writer_detector.h"
 #include "fuse/device/kernel.h"
 #include "rpc/schema/lock_list.h"
 
@@ -53,7 +50,7 @@ class OpenFile {
   // Call it when an open has changed the file. That call can still fail, and then sends no FLUSH.
   void ExpectDescriptor() { is_opening_ = true; }
   // The opener becomes a writer with the first change through `handle`, which may be that of its child.
-  void RecordOpener(uint64_t handle, pid_t process_id);
+  void RecordOpener(uint64_t handle, pid_t process_id) { killed_writers_.RecordOpener(handle, process_id); }
   bool is_unfinished() const { return state_.is_unfinished; }
   // Whether the smbd `process_id` has yet to close this changed file.
   bool AwaitsSambaClose(pid_t process_id) const {
@@ -70,14 +67,14 @@ class OpenFile {
   // Call it when `thread_id` closes a descriptor or faults a page in through `handle`, so that the death of a writer is
   // noticed.
   Task<> RecordDescriptorClose(pid_t thread_id, uint64_t handle, uint64_t node);
-  void RecordPageFault(pid_t thread_id, uint64_t handle);
+  void RecordPageFault(pid_t thread_id, uint64_t handle) { killed_writers_.RecordPageFault(thread_id, handle); }
   // For a change by path: its caller may have no descriptor, so that its later death says nothing about the file.
-  void ForgetUnclosedWriter(pid_t thread_id) { unclosed_writers_.RecordClose(thread_id); }
+  void ForgetUnclosedWriter(pid_t thread_id) { killed_writers_.ForgetUnclosedWriter(thread_id); }
   // Call it before an `ftruncate` through `handle`.
   void RecordTruncation(uint64_t handle, uint64_t size);
   // Whether RemoveHandle may wait for the exit of a process.
-  bool HasSignaledWriters(uint64_t handle) const { return signaled_writers_.HasSuspects(handle); }
-  void RecordSync();
+  bool HasSignaledWriters(uint64_t handle) const { return killed_writers_.HasKillCandidates(handle); }
+  void RecordSync() { killed_writers_.RecordSync(); }
   // If has_pending_close, tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
   // For the result of a change of this file.
@@ -186,11 +183,8 @@ class OpenFile {
   // Call it after each change of `state_`.
   void RetainState();
   void MarkUnfinished(pid_t thread_id);
-  // Makes the opener of `handle` a writer, for a change by `thread_id`.
-  void PromoteOpener(pid_t thread_id, uint64_t handle);
   void RecordProvisionalFailure(UnfinishedCause cause);
   std::optional<UnfinishedCause> GetProvisionalFailure() const;
-  bool IsAbandonedSmbCopy() const;
   // Call it when no writable handle is left.
   void BeginClose();
   // If `handle` is of an smbd that has another handle, moves its locks to that one.
@@ -218,21 +212,17 @@ class OpenFile {
   Task<Status> TryUnlocks();
 
   Runtime& runtime_;
-  CallerInspector& inspector_;
   VolumeClient& client_;
   State state_;
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool has_shown_setgid_ = false;
   bool is_nameless_ = false;
   uint64_t write_end_offset_ = 0;
-  UnclosedWriters unclosed_writers_{inspector_};
-  SignaledWriters signaled_writers_{runtime_, inspector_, [this] { RetainState(); }};
+  KilledWriterDetector killed_writers_;
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
   std::optional<UnfinishedCause> provisional_failure_;
   bool is_opening_ = false;                 // See ExpectDescriptor.
   std::set<uint64_t> untruncated_handles_;  // See FailTruncation.
-  // Those of `state_.writers` that have only opened a handle. The close of a read-only one tells nothing about them.
-  std::set<pid_t> opener_only_process_ids_;
   bool has_pending_close_ = false;
   TimePoint mark_time_;  // When `state_.is_unfinished` was set.
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
