@@ -29,9 +29,8 @@ class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<st
                                       .uses_write_back = uses_write_back,
                                       .chooses_gateway = false};
     ASSERT_THAT(Run(kernel_->Mount(host.pool(), options)), IsOk());
-    thread_ = &kernel_->inspector().AddThread({.id = 7,
-                                               .is_inspectable = visibility == Visibility::kInspectable,
-                                               .credentials = {1001, {kGroupId}}});
+    thread_ = &kernel_->inspector().AddThread(
+        {.id = 7, .is_inspectable = visibility == Visibility::kInspectable, .credentials = {1001, {kGroupId}}});
   }
 
   InodeId CreateFile(std::string name) {
