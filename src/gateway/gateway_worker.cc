@@ -7,6 +7,7 @@
 #include "gateway/squashed_reads.h"
 #include "rpc/client_throttle.h"
 #include "rpc/schema/audit.h"
+#include "rpc/schema/transaction_support.h"
 
 namespace rowan {
 namespace {
@@ -149,6 +150,9 @@ Task<> GatewayWorker::ReportFailureUntilAttached(Attachment& attachment) {
 Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {
   const VolumeId volume = request.query.view.volume;
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
+  if (std::holds_alternative<ListTransactionsQuery>(request.query.query)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
+  }
   Validator& validator = route.link->validator;
   if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(validator, answers_, request));
   ++query_count_;
@@ -222,6 +226,8 @@ Task<Result<UploadReservation>> GatewayWorker::HandleReserveUploads(const PeerId
 Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& peer, MutateRequest request) {
   Mutation& mutation = request.mutation;
   ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
+  if (IsAboutTransactions(mutation.operation))
+    ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
   if (request.uploaded_range) {
     context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }

@@ -89,6 +89,10 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bo
   return {MakeKey(volume, properties.inode, properties.lease == AnswerLease::kPermissions ? kPermissions : kContent)};
 }
 
+void AppendInodeKeys(VolumeId volume, InodeId inode, std::vector<LeaseKey>& keys) {
+  for (const std::string_view name : {kContent, kPermissions, kNames}) keys.push_back(MakeKey(volume, inode, name));
+}
+
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys) {
   const auto add_key = [&](InodeId inode, std::string_view name) {
     const LeaseKey key = MakeKey(mutation.volume, inode, name);
@@ -106,9 +110,7 @@ void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::ve
     add_key(inode, name);
     if (!std::holds_alternative<RemoveEntry>(mutation.operation)) add_key(inode, kNames);
     if (const InodeId child = find_child(mutation.volume, {inode, std::string(name)})) {
-      add_key(child, kContent);
-      add_key(child, kPermissions);
-      add_key(child, kNames);
+      AppendInodeKeys(mutation.volume, child, keys);
     }
   }
 }

@@ -24,6 +24,8 @@ LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query);
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a
 // partial answer depends only on the permissions of the file that it has found.
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing);
+// Appends all keys of `inode`, except those of its entries.
+void AppendInodeKeys(VolumeId volume, InodeId inode, std::vector<LeaseKey>& keys);
 // Relocations end no lease: a reader whose objects are gone validates again.
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys);
 // InodeId() unless `operation` is a create, link or rename.

@@ -82,6 +82,21 @@ Task<> WatchTable::RevokeForChanges(std::span<const Mutation> mutations,
   if (const TimePoint now = runtime_.Now(); now < arrival_deadline) co_await runtime_.Sleep(arrival_deadline - now);
 }
 
+Task<> WatchTable::RevokeForKeys(VolumeId volume, std::span<const LeaseKey> keys) {
+  std::vector<Watch> watches;
+  for (const LeaseKey key : keys) {
+    for (auto watch = watches_.lower_bound({key, SessionId()}); watch != watches_.end() && watch->first == key;
+         ++watch) {
+      watches.push_back(*watch);
+    }
+  }
+  co_await RevokeWatches(std::move(watches));
+  const auto deadline = arrival_deadlines_.find(volume);
+  if (const TimePoint now = runtime_.Now(); deadline != arrival_deadlines_.end() && now < deadline->second) {
+    co_await runtime_.Sleep(deadline->second - now);
+  }
+}
+
 // A watch that an earlier change is still revoking counts too: its holder reads the inode before it acknowledges.
 Task<> WatchTable::RevokeWatches(std::vector<Watch> watches) {
   if (watches.empty()) co_return;

@@ -30,6 +30,8 @@ class WatchTable {
   bool PreventsWriteLease(const Mutation& mutation);
   // Call it after the commit of `mutations`, and before the reply.
   Task<> RevokeForChanges(std::span<const Mutation> mutations, std::span<const Result<MutationResult>> results);
+  // The same for a change of the inodes that have `keys`, which revokes the watches of every session.
+  Task<> RevokeForKeys(VolumeId volume, std::span<const LeaseKey> keys);
   // The same for a change of any number of inodes.
   Task<> RevokeAll();
   void StartRevokingAll();

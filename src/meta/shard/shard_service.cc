@@ -8,6 +8,7 @@
 #include "lease/lease_keys.h"
 #include "meta/shard/request_log.h"
 #include "rpc/schema/revision.h"
+#include "rpc/schema/transaction_support.h"
 
 namespace rowan {
 namespace {
@@ -36,7 +37,10 @@ std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutat
   };
   state.queries().PrefetchNames(mutations);
   std::vector<LeaseKey> keys;
-  for (const Mutation& mutation : mutations) AppendChangedKeys(mutation, find_child, keys);
+  for (const Mutation& mutation : mutations) {
+    AppendChangedKeys(mutation, find_child, keys);
+    AppendAbortedKeys(state, mutation, keys);
+  }
   return keys;
 }
 
@@ -192,7 +196,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),
-      backup_worker(context, shard, *leases, *recalls, *cuts) {}
+      backup_worker(context, shard, *leases, *recalls, *cuts),
+      transaction_worker(context.runtime, shard, *leases, *recalls) {}
 
 ShardService::Leadership::~Leadership() {
   cuts->Stop();
@@ -230,6 +235,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest, DeleteSnapshotCommand>);
   server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest, SetSnapshotDeletedCommand>);
   server.Register(this, &ShardService::HandleProposal<AcceptUnfinishedRequest, AcceptUnfinishedCommand>);
+  server.Register(this, &ShardService::HandleProposal<SetTransactionModeRequest, SetTransactionModeCommand>);
   server.Register(this, &ShardService::HandleBackupProposal<SetSnapshotScheduleRequest, SetSnapshotScheduleCommand>);
   server.Register(this, &ShardService::HandleBackupProposal<RevertVolumeRequest, RevertVolumeCommand>);
   server.Register(this, &ShardService::HandleBackupProposal<PurgeSnapshotRequest, PurgeSnapshotCommand>);
@@ -379,6 +385,11 @@ Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request re
     // A later cut finds a lease only by the mark that this removes.
     co_return co_await ProposeCut(ConvertFields<Command>(request), request.inode);
   }
+  if constexpr (std::is_same_v<Request, SetTransactionModeRequest>) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
+    // No host may go on buffering writes outside a transaction.
+    co_return co_await ProposeCut(ConvertFields<Command>(request), InodeId());
+  }
   std::optional<WallTime> time;
   if constexpr (std::is_same_v<Request, SetSnapshotDeletedRequest>) {
     if (request.is_deleted) time = co_await GetDeletionTime(context_, request.group);
@@ -441,7 +452,7 @@ Task<Result<AuditPage>> ShardService::HandleListAuditRecords(const PeerIdentity&
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {
   const GroupId group = request.group;
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
-  // A removed gateway is no witness (I15), and may not know of its removal.
+  // A removed gateway is no observer (I15), and may not know of its removal.
   const auto& nodes = context_.cluster.topology().nodes;
   if (const auto found = nodes.find(request.node); found != nodes.end() && found->second.state == NodeState::kRemoved) {
     co_return MakeError(ErrorCode::kUnavailable, "{} has been removed", found->second.name);
@@ -464,6 +475,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   co_await leases->watches().RevokeForWriteLeases(request.mutations);
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await leases->RunChange(list_keys, std::move(proposal)));
   if (CheckLeadership(group).ok()) {
+    leadership_->transaction_worker.HandleMutations(request.mutations);
     AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
     for (size_t index = 0; index < request.mutations.size(); ++index) {
       if (response.mutation_results[index].ok()) leadership_->recalls->RecordFlush(request.mutations[index]);
@@ -472,6 +484,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
     }
   }
   response.commit_point = shard_.GetCommitPoint();
+  response.is_witnessed = shard_.group().HasWitnesses();
   response.batch_interval = batch_interval;
   co_await leases->watches().RevokeForChanges(request.mutations, response.mutation_results);
   co_return response;

@@ -12,6 +12,7 @@
 #include "meta/shard/recall_manager.h"
 #include "meta/shard/volume_name_service.h"
 #include "meta/snapshots/backup_worker.h"
+#include "meta/snapshots/transaction_worker.h"
 #include "meta/snapshots/volume_drains.h"
 
 namespace rowan {
@@ -49,6 +50,7 @@ class ShardService {
     SpaceReclaimer space_reclaimer;
     VolumeMover volume_mover;
     BackupWorker backup_worker;
+    TransactionWorker transaction_worker;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };

@@ -22,7 +22,8 @@ Task<Status> CutCoordinator::RecallAfterEarlierGrants(VolumeId volume, InodeId i
 }
 
 Status CutCoordinator::AdmitMutation(Mutation& mutation) {
-  if (const auto* pin = std::get_if<CreatePin>(&mutation.operation); pin != nullptr && !pin->snapshot) {
+  const auto* pin = std::get_if<CreatePin>(&mutation.operation);
+  if ((pin != nullptr && !pin->snapshot) || std::holds_alternative<BeginTransaction>(mutation.operation)) {
     return AdmitPin(mutation);
   }
   if (!suspended_volumes_.contains(mutation.volume)) return {};

@@ -1,4 +1,5 @@
-// Makes a cut of a live volume (a snapshot or a pin) contain every buffered write that has returned (I18).
+// Makes a cut of a live volume (a snapshot, a pin or the base of a transaction) contain every buffered write that has
+// returned (I18).
 //
 // The leader suspends the volume's grants of write leases, recalls the existing ones, and only then appends the cut. No
 // host can buffer a write at that point, unless its lease was broken, and that file is unfinished in the cut. A

@@ -117,6 +117,7 @@ bool VolumeDrains::IsDraining(VolumeId volume) const {
 }
 
 Duration VolumeDrains::GetReplacementDelay(VolumeId volume) {
+  if (shard_.state().transactions().AreRequired(volume)) return Duration::zero();
   const auto drain = drains_.find(volume);
   // A hold comes without a drain if an earlier leader or another shard has had that.
   const Removal* const removal = drain != drains_.end() && drain->second.removal ? &*drain->second.removal : nullptr;
@@ -160,7 +161,9 @@ Status VolumeDrains::AdmitMutation(const Mutation& mutation, CommitTime& commit_
     }
   }
   if (!backed_up_names_.empty()) backed_up_names_.erase({mutation.volume, GetBoundName(mutation.operation)});
-  if (RemovesName(mutation.operation)) RecordRemoval(mutation, commit_time);
+  if (RemovesName(mutation.operation) && !GetBranchTag(GetProperties(mutation.operation).targets.front().inode)) {
+    RecordRemoval(mutation, commit_time);
+  }
   return {};
 }
 

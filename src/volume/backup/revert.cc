@@ -3,6 +3,7 @@
 #include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/mirror_target.h"
 #include "volume/backup/staged_changes.h"
+#include "volume/branch/transactions.h"
 #include "volume/map/difference.h"
 #include "volume/map/reclamation.h"
 #include "volume/operations/cache_locks.h"
@@ -261,6 +262,7 @@ Status AdvanceRevert(const OperationContext& context, RevertPhase phase) {
   }
   switch (phase) {
     case RevertPhase::kRecallingLeases:
+      ROWAN_RETURN_IF_ERROR(CheckNotMerging(context.volume.header));
       TakeBackupSnapshot(context, *revert);
       break;
     case RevertPhase::kRelinkingInodes:

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "volume/branch/transactions.h"
 #include "volume/operations/snapshots.h"
 
 namespace rowan::volume {
@@ -47,6 +48,7 @@ Status TakeScheduledSnapshot(const OperationContext& context) {
   if (!schedule || !schedule->IsDue(context.time)) {
     return {};
   }
+  ROWAN_RETURN_IF_ERROR(CheckNotMerging(volume.header));
   schedule->last_time = context.time;
   std::string name = MakeScheduledName(volume.header.backup.IsMirror(), context.time);
   // No client may suppress it by taking its name or by filling the snapshot limit. kMaxKeepCount bounds the excess.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/map/branch_state.h"
+
 namespace rowan::volume {
 namespace {
 
@@ -83,6 +85,7 @@ void ChunkHistory::TouchReference(const Cached<Chunk>& live, const ObjectId& obj
 }
 
 const Chunk* ChunkHistory::FindPredecessor(const Cached<Chunk>& live, const ObjectId& object) {
+  if (IsBranchRecord(live)) return nullptr;
   if (!history_.SharesReferences(history_.stamp()) || (history_.GetSnapshotCount() == 0 && !history_.HasSweeps()) ||
       objects_.Load(object).stamp == history_.stamp()) {
     return nullptr;

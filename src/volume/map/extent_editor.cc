@@ -103,8 +103,8 @@ std::pair<uint64_t, uint64_t> ExtentEditor::MeasureChunks(uint64_t first_index, 
 
 bool ExtentEditor::DeleteChunks(ChunkRemoval& removal) {
   const RecordPage page =
-      volume_.map.history().List({RecordKind::kChunk, file_.id(), removal.first_index},
-                                 {RecordKind::kChunk, file_.id(), removal.end_index}, Version(), kDeletionBatchSize);
+      volume_.map.List({RecordKind::kChunk, file_.id(), removal.first_index},
+                       {RecordKind::kChunk, file_.id(), removal.end_index}, Version(), kDeletionBatchSize);
   for (const Record& record : page.records) {
     const uint64_t index = record.key.index;
     ++work_count_;
@@ -120,13 +120,19 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
   Cached<Chunk>& chunk = is_past_end ? map.LoadAbsent<Chunk>(file_.id(), index) : map.Load<Chunk>(file_.id(), index);
   const bool replaces_extents = !chunk->FindExtents(begin, end).empty();
   if (extents.empty() && !replaces_extents) return;
-  if (!file_.is_freed && (replaces_extents || chunk->extents.size() + extents.size() > kMaxUnfragmentedExtents)) {
+  if (chunk.stamp == kInheritedStamp) {
+    for (const ChunkExtent& extent : chunk->extents) map.objects().AddReference(extent.GetSource(map.volume()));
+  }
+  // Compaction leaves branches alone.
+  const bool is_live = !GetBranchTag(file_.id());
+  if (is_live && !file_.is_freed &&
+      (replaces_extents || chunk->extents.size() + extents.size() > kMaxUnfragmentedExtents)) {
     volume_.compaction_hints.RecordChange(file_.id(), index);
   }
   std::optional<std::string> history_copy = map.CopyIfCovered(chunk);
   if (history_copy) map.chunk_history().RetainVersion(chunk);
   VolumeHeader& header = volume_.header;
-  header.fragmented_chunk_count -= chunk->extents.size() > kMaxUnfragmentedExtents;
+  header.fragmented_chunk_count -= is_live && chunk->extents.size() > kMaxUnfragmentedExtents;
 
   const bool is_removed = file_.IsChunkRemoved(index, chunk.value);
   chunk->RemoveRange(is_removed ? 0 : begin, is_removed ? kChunkBytes : end, [&](const ChunkExtent& extent) {
@@ -142,7 +148,7 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
     file_.mapped_bytes += part.length;
   }
 
-  header.fragmented_chunk_count += chunk->extents.size() > kMaxUnfragmentedExtents;
+  header.fragmented_chunk_count += is_live && chunk->extents.size() > kMaxUnfragmentedExtents;
   chunk->version = file_.map_version = header.version;
   if (!chunk->extents.empty()) return map.Save(chunk, std::move(history_copy));
   file_.unmap_version = header.version;

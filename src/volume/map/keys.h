@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "base/formats.h"
 #include "rpc/schema/object.h"
 
 namespace rowan::volume {
@@ -30,17 +31,22 @@ enum class Table : char {
 };
 
 enum class VolumeTable : char {
-  kAllowances = 'a',        // User id of the owner, inode.
-  kUserAccounts = 'b',      // User id.
-  kCreations = 'c',         // Creation stamp, RecordKey.
-  kReplacements = 'd',      // End stamp, RecordKey.
-  kAuditRecords = 'e',      // Record index.
-  kForwards = 'f',          // As kObjects.
-  kRequests = 'g',          // No further parts.
-  kHistory = 'h',           // RecordKey, end stamp.
-  kRecoveryCommands = 'j',  // No further parts.
-  kLocks = 'k',             // Inode, session.
-  kLocksBySession = 'l',    // Session, inode.
+  kBranchAuditRecords = 'A',   // Base of the branch, record index.
+  kBranchRecords = 'B',        // Base of the branch, RecordKey.
+  kTransactionOutcomes = 'O',  // Index modulo kMaxTransactionOutcomes.
+  kTransactions = 'T',         // Transaction id.
+  kAbsent = 'X',               // RecordKind. Only in RecordCache: the records of branches that have ended.
+  kAllowances = 'a',           // User id of the owner, inode.
+  kUserAccounts = 'b',         // User id.
+  kCreations = 'c',            // Creation stamp, RecordKey.
+  kReplacements = 'd',         // End stamp, RecordKey.
+  kAuditRecords = 'e',         // Record index.
+  kForwards = 'f',             // As kObjects.
+  kRequests = 'g',             // No further parts.
+  kHistory = 'h',              // RecordKey, end stamp.
+  kRecoveryCommands = 'j',     // No further parts.
+  kLocks = 'k',                // Inode, session.
+  kLocksBySession = 'l',       // Session, inode.
   kHeader = 'm',
   kSnapshotNames = 'n',     // Name.
   kObjects = 'o',           // Generation, sequence, placement.
@@ -68,6 +74,7 @@ enum class RecordKind : char {
 
 // Names a versioned record within its volume.
 struct RecordKey {
+  using Format = StoredRecordFormat;
   static constexpr size_t kEncodedSize = 17;
 
   RecordKind kind{};
@@ -158,5 +165,10 @@ class KeyReader {
  private:
   std::string_view remaining_;
 };
+
+// For a key of VolumeTable::kLive or kBranchRecords.
+inline RecordKey ReadTrailingRecordKey(std::string_view key) {
+  return KeyReader(key.substr(key.size() - RecordKey::kEncodedSize)).ReadRecordKey();
+}
 
 }  // namespace rowan::volume

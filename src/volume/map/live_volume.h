@@ -4,6 +4,7 @@
 #include <set>
 
 #include "volume/backup/backup_state.h"
+#include "volume/branch/transaction_state.h"
 #include "volume/map/map_reader.h"
 #include "volume/map/version_history.h"
 #include "volume/operations/audit_state.h"
@@ -73,6 +74,7 @@ struct VolumeHeader {
   std::map<GroupId, SessionsSinceFence> sessions_since_fence;
   LogIndex last_deletion_index;   // As in rpc/schema/volume_name.h. Feature version 4.
   uint64_t cache_lock_count = 0;  // Of the lock records that have a cache lock. Feature version 5.
+  TransactionTable transactions;  // Feature version 5.
 };
 
 struct LiveVolume {
@@ -86,7 +88,8 @@ struct LiveVolume {
     return header.backup.visible_snapshot ? header.backup.visible_snapshot : header.version;
   }
   MapReader GetVisibleReader() {
-    return {map, header.backup.visible_snapshot, GetVisibleVersion(), header.backup.last_revert_version};
+    return {map, header.backup.visible_snapshot, GetVisibleVersion(),
+            std::max(header.backup.last_revert_version, header.transactions.last_merge_version)};
   }
   const Usage& GetVisibleUsage() {
     const Version snapshot = header.backup.visible_snapshot;
@@ -119,14 +122,21 @@ struct LiveVolume {
     const uint64_t allocated_bytes = std::min(
         inode->lacks_data ? kMaxFileBytes : inode->mapped_bytes - inode->removed_bytes, inode->attributes.size);
     AddUsedBytes(inode.value, allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes));
-    SetUnchargedBytes(inode.value, IsLinked(&inode.value) ? 0 : std::min(inode->uncharged_bytes, allocated_bytes));
+    uint64_t uncharged_bytes = IsLinked(&inode.value) ? 0 : inode->uncharged_bytes;
+    if (const Branch* branch = GetBranchTag(inode->id()) ? map.FindOpenBranch(GetBranchTag(inode->id())) : nullptr) {
+      // What the file had in the base is charged to the live inode.
+      const Inode* base = map.FindInBase<Inode>(*branch, RemoveBranchTag(inode->id()));
+      if (base != nullptr) uncharged_bytes = std::max(uncharged_bytes, base->attributes.allocated_bytes);
+      if (inode.stamp == kInheritedStamp && base != nullptr && !base->removals.empty()) QueueRemovals(inode->id());
+    }
+    SetUnchargedBytes(inode.value, std::min(uncharged_bytes, allocated_bytes));
     if (inode->has_allowance) ReleaseEndedAllowance(inode.value);
     map.Save(inode, std::move(old_value));
   }
   // The caller must then save `inode`.
   void SetUnchargedBytes(Inode& inode, uint64_t byte_count) {
     const uint64_t difference = byte_count - std::exchange(inode.uncharged_bytes, byte_count);
-    header.uncharged_bytes += difference;
+    if (!GetBranchTag(inode.id())) header.uncharged_bytes += difference;
     AddUsedBytes(inode, -difference);
   }
   // Adds `difference`, modulo 2^64, to the usage of the volume and of the owner of `inode`.

@@ -117,19 +117,19 @@ std::vector<Extent> MapReader::ListExtents(const Inode& file, const ByteRange& r
 }
 
 Result<const Inode*> MapReader::FindInode(InodeId id) {
-  const Inode* inode = map_.Find<Inode>(snapshot_, id);
+  const Inode* inode = FindRecord<Inode>(id);
   if (inode == nullptr || inode->is_freed) return MakeStaleInodeError(id);
   return inode;
 }
 
 Result<const Inode*> MapReader::FindEntryTarget(const Entry& entry) {
-  const Inode* inode = map_.Find<Inode>(snapshot_, entry.inode);
+  const Inode* inode = FindRecord<Inode>(entry.inode);
   if (inode == nullptr) return ReportMissingRecord(map_.store(), "inode", entry.inode.value());
   return inode;
 }
 
 const Chunk* MapReader::FindChunk(const Inode& file, uint64_t index) {
-  const Chunk* chunk = map_.Find<Chunk>(snapshot_, file.id(), index);
+  const Chunk* chunk = FindRecord<Chunk>(file.id(), index);
   return chunk != nullptr && !file.IsChunkRemoved(index, *chunk) ? chunk : nullptr;
 }
 
@@ -169,8 +169,8 @@ Result<Answer> MapReader::AnswerTyped(const LookupQuery& query) {
   if (query.name == ".") return Answer(directory->attributes);
   if (query.name == "..") return AnswerTyped(GetAttributesQuery{directory->parent});
   ROWAN_RETURN_IF_ERROR(ValidateName(query.name));
-  const Entry* entry = map_.Find<Entry>(snapshot_, query.directory, ComputeCookie(query.directory, query.name));
-  if (directory->lacks_records && (entry == nullptr || map_.Find<Inode>(snapshot_, entry->inode) == nullptr)) {
+  const Entry* entry = FindRecord<Entry>(query.directory, ComputeCookie(query.directory, query.name));
+  if (directory->lacks_records && (entry == nullptr || FindRecord<Inode>(entry->inode) == nullptr)) {
     return MakeMissingRecordsError(query.directory);
   }
   // Search paths make this the most frequent answer, so it has no message.
@@ -194,12 +194,12 @@ Result<Answer> MapReader::AnswerTyped(const ReadDirectoryQuery& query) {
       if (page.entries.empty()) page.resume_cookie = next_key->index - 1;
       break;
     }
-    const RecordPage records = map_.history().List(*next_key, end, snapshot_, max_count);
+    const RecordPage records = map_.List(*next_key, end, GetSnapshot(query.directory), max_count);
     next_key = records.next_key;
     for (const Record& record : records.records) {
       if (page.entries.size() == max_count) return Answer(std::move(page));
       auto entry = DecodeStored<Entry>(map_.store(), record.payload);
-      if (directory->lacks_records && map_.Find<Inode>(snapshot_, entry.inode) == nullptr) continue;
+      if (directory->lacks_records && FindRecord<Inode>(entry.inode) == nullptr) continue;
       ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindEntryTarget(entry));
       page.entries.push_back({std::move(entry.name), record.key.index, inode->attributes});
     }
@@ -219,7 +219,7 @@ Result<Answer> MapReader::AnswerTyped(const ReadSymlinkQuery& query) {
 Result<Answer> MapReader::AnswerTyped(const GetXattrQuery& query) {
   ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
   if (inode->attributes.has_xattrs) {
-    const Xattrs* xattrs = map_.Find<Xattrs>(snapshot_, query.inode);
+    const Xattrs* xattrs = FindRecord<Xattrs>(query.inode);
     if (xattrs == nullptr) return MakeMissingRecordsError(query.inode);
     if (const auto found = xattrs->values.find(query.name); found != xattrs->values.end()) return Answer(found->second);
   }
@@ -230,7 +230,7 @@ Result<Answer> MapReader::AnswerTyped(const ListXattrsQuery& query) {
   ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
   std::vector<std::string> names;
   if (inode->attributes.has_xattrs) {
-    const Xattrs* xattrs = map_.Find<Xattrs>(snapshot_, query.inode);
+    const Xattrs* xattrs = FindRecord<Xattrs>(query.inode);
     if (xattrs == nullptr) return MakeMissingRecordsError(query.inode);
     for (const auto& [name, value] : xattrs->values) names.push_back(name);
   }
@@ -266,9 +266,9 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
   DataRanges answer{.file_size = file->attributes.size, .end_offset = range.offset + range.length};
   answer.write_lease_holder = file->attributes.write_lease_holder;
   if (range.length == 0) return Answer(std::move(answer));
-  const RecordPage page = map_.history().List(
-      {RecordKind::kChunk, query.inode, range.offset / kChunkBytes},
-      {RecordKind::kChunk, query.inode, (answer.end_offset - 1) / kChunkBytes + 1}, snapshot_, kMaxFindDataChunks);
+  const RecordPage page = map_.List({RecordKind::kChunk, query.inode, range.offset / kChunkBytes},
+                                    {RecordKind::kChunk, query.inode, (answer.end_offset - 1) / kChunkBytes + 1},
+                                    GetSnapshot(query.inode), kMaxFindDataChunks);
   if (page.next_key) answer.end_offset = page.next_key->index * kChunkBytes;
   // A byte outside `range` can make the block at either end of it a data block.
   const ByteRange searched_range = ClipToFile(ExpandToHoleBlocks(range), *file);

@@ -29,6 +29,12 @@ class MapReader {
   std::vector<Extent> ListExtents(const Inode& file, const ByteRange& range);
 
  private:
+  Version GetSnapshot(InodeId inode) { return snapshot_ ? snapshot_ : map_.GetHidingSnapshot(inode); }
+  template <typename T>
+  const T* FindRecord(InodeId inode, uint64_t index = 0) {
+    return map_.Find<T>(GetSnapshot(inode), inode, index);
+  }
+
   Result<const Inode*> FindInode(InodeId id);
   Result<const Inode*> FindEntryTarget(const Entry& entry);
   const Chunk* FindChunk(const Inode& file, uint64_t index);

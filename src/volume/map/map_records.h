@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "rpc/schema/file_types.h"
+#include "rpc/schema/transaction.h"
 #include "rpc/schema/unfinished.h"
 #include "volume/map/chunk.h"
 
@@ -134,7 +135,7 @@ inline constexpr uint64_t kMinCookie = 3;
 inline constexpr uint64_t kEndCookie = uint64_t{1} << 63;
 
 inline uint64_t ComputeCookie(InodeId directory, std::string_view name) {
-  return kMinCookie + ComputeChecksum(name, directory.value()) % (kEndCookie - kMinCookie);
+  return kMinCookie + ComputeChecksum(name, RemoveBranchTag(directory).value()) % (kEndCookie - kMinCookie);
 }
 
 struct Xattrs {

@@ -1,5 +1,6 @@
 #include "volume/map/reclamation.h"
 
+#include "volume/branch/commit.h"
 #include "volume/map/extent_editor.h"
 #include "volume/map/unreadable_chunks.h"
 #include "volume/operations/audit_trail.h"
@@ -39,7 +40,7 @@ size_t FreeInode(LiveVolume& volume, InodeId id, FeatureVersion feature_version)
     return 0;
   }
   inode->is_freed = true;
-  --volume.header.usage.inode_count;
+  if (!GetBranchTag(id)) --volume.header.usage.inode_count;
   RemoveInodeLocks(volume, id, feature_version);
   EndWriteLease(volume, inode.value);
   if (std::exchange(inode->attributes.has_xattrs, false)) volume.map.Delete(volume.map.Load<Xattrs>(id));
@@ -68,11 +69,14 @@ size_t AdvanceInodeSweep(LiveVolume& volume, FeatureVersion feature_version) {
       volume.store().Delete(key);
       continue;
     }
-    if (sweep.held_inodes.contains(inode)) {
+    // A branch keeps an inherited inode, as the record of its removal. One that has ended deletes its own inodes.
+    const Branch* branch = volume.map.FindOpenBranch(GetBranchTag(inode));
+    const bool is_freed = !GetBranchTag(inode) || (branch != nullptr && branch->IsNew(RemoveBranchTag(inode)));
+    if (is_freed && sweep.held_inodes.contains(inode)) {
       sweep.has_skipped_inode = true;
       continue;
     }
-    work_count += FreeInode(volume, inode, feature_version);
+    if (is_freed) work_count += FreeInode(volume, inode, feature_version);
     volume.store().Delete(key);
     --header.unlinked_inode_count;
     if (!sweep.has_skipped_inode) header.first_unlinked_version = sweep.next_version;
@@ -121,17 +125,17 @@ size_t TouchFile(LiveVolume& volume, InodeId id, size_t budget) {
     return work_count + TouchObjects(volume, volume.map.Load<Chunk>(id, 0));
   }
   const uint64_t first_index = file.removals.empty() ? 0 : file.removals.front().first_index;
-  const RecordPage page = volume.map.history().List({RecordKind::kChunk, id, first_index},
-                                                    {RecordKind::kChunk, id, kMaxInteger}, Version(), budget);
+  const RecordPage page =
+      volume.map.List({RecordKind::kChunk, id, first_index}, {RecordKind::kChunk, id, kMaxInteger}, Version(), budget);
   for (auto next = page.records.begin(); next != page.records.end() && work_count < budget; ++next) {
     work_count += TouchObjects(volume, volume.map.Load<Chunk>(id, next->key.index));
   }
   return work_count;
 }
 
-// A revert applies a difference to the live records, so nothing else may change them meanwhile.
+// A revert or a commit applies changes to the live records, so nothing else may change them meanwhile.
 bool HasReclaimableLiveRecords(const VolumeHeader& header) {
-  return !header.backup.revert && (HasRemovals(header) || header.inode_sweep);
+  return !header.backup.revert && !header.map.branches.claiming_branch && (HasRemovals(header) || header.inode_sweep);
 }
 
 }  // namespace
@@ -176,7 +180,7 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
   VolumeHeader& header = volume.header;
   if (header.unlinked_inode_count == 0) return;
   header.inode_sweep = {header.first_unlinked_version,
-                        std::min(command.as_of_version, header.version),
+                        ExcludeHiddenUnlinks(header, std::min(command.as_of_version, header.version)),
                         {command.held_inodes.begin(), command.held_inodes.end()}};
 }
 

@@ -11,6 +11,7 @@ constexpr size_t kMaxPageBytes = kMiB;
 
 bool RecordHistory::IsFrozen(Version stamp) const {
   if (!state_.first_sharing_stamp) return IsCovered(stamp);
+  if (stamp && stamp <= state_.last_branch_base) return true;
   return stamp && stamp <= state_.last_frozen_snapshot && HasSnapshotIn(stamp, state_.last_frozen_snapshot + 1);
 }
 
@@ -86,8 +87,8 @@ RecordPage RecordHistory::List(const RecordKey& begin, const RecordKey& end, Ver
                 }
                 const StampedValue stamped = SplitStamp(store_, value);
                 if (!snapshot || stamped.stamp <= snapshot) page.records.push_back({key, std::string(stamped.payload)});
-                // The sizes of live values depend on the cache, so they must not decide where a page ends.
-                if (snapshot) page_bytes += value.size();
+                // The size of a value that no snapshot sees depends on the cache, so it must not end a page.
+                if (stamped.stamp <= snapshot) page_bytes += value.size();
                 return true;
               });
   if (snapshot) MergeHistory(begin, page.next_key.value_or(end), snapshot, max_count, page);

@@ -35,6 +35,8 @@ struct HistoryState {
   Version first_sharing_stamp;
   // Sites may have copies of the maps of the snapshots up to this one, so their extents never change.
   Version last_frozen_snapshot;
+  // The same holds up to the newest base of an open branch, while that lasts (branch_state.h). Feature version 5.
+  Version last_branch_base;
 };
 
 struct Record {

@@ -60,6 +60,22 @@ std::string AbbreviatePath(std::string path) {
   return path.replace(gap_offset, path.find('/', path.size() - kMaxPathPartBytes) + 1 - gap_offset, kPathGap);
 }
 
+void StoreAuditRecord(const OperationContext& context, AuditRecord record) {
+  LiveVolume& volume = context.volume;
+  AuditState& audit = volume.header.audit;
+  record.time = context.time;
+  if (audit.segments.empty() || audit.segments.back().byte_count >= kSegmentBytes ||
+      audit.segments.back().start_time + kSegmentDuration <= context.time) {
+    audit.segments.push_back({.end_index = audit.GetEndIndex(), .start_time = context.time});
+  }
+  AuditSegment& segment = audit.segments.back();
+  volume.store().Put(MakeRecordKey(volume, segment.end_index++), EncodeToString(record));
+  segment.max_time = std::max(segment.max_time, context.time);
+  segment.byte_count += GetChargedBytes(record);
+  audit.byte_count += GetChargedBytes(record);
+  DropAuditRecords(audit, context.time);
+}
+
 }  // namespace
 
 std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name,
@@ -71,8 +87,8 @@ std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_vi
     return fmt::format("/{}", fmt::join(components.rbegin(), components.rend(), "/"));
   };
   size_t size = 1 + name.size();
-  while (directory && directory != kRootInode) {
-    const Inode& inode = volume.map.Load<Inode>(directory).value;
+  while (directory && RemoveBranchTag(directory) != kRootInode) {
+    const Inode& inode = volume.map.GetVisibleInode(directory);
     // The last name of a file with hard links may have been in a directory that no longer exists.
     if (inode.name.empty() || size + inode.name.size() >= max_size) return "..." + AbbreviatePath(join_components());
     components.push_back(inode.name);
@@ -84,20 +100,20 @@ std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_vi
 
 void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
   LiveVolume& volume = context.volume;
-  AuditState& audit = volume.header.audit;
-  record.time = context.time;
   record.client_name = context.client_name;
   record.host_name = LoadSession(volume, context.session)->host_name;
-  if (audit.segments.empty() || audit.segments.back().byte_count >= kSegmentBytes ||
-      audit.segments.back().start_time + kSegmentDuration <= context.time) {
-    audit.segments.push_back({.end_index = audit.GetEndIndex(), .start_time = context.time});
-  }
-  AuditSegment& segment = audit.segments.back();
-  volume.store().Put(MakeRecordKey(volume, segment.end_index++), EncodeToString(record));
-  segment.max_time = std::max(segment.max_time, context.time);
-  segment.byte_count += GetChargedBytes(record);
-  audit.byte_count += GetChargedBytes(record);
-  DropAuditRecords(audit, context.time);
+  if (!context.branch) return StoreAuditRecord(context, std::move(record));
+  OpenTransaction& transaction = volume.header.transactions.open_transactions.at(context.branch);
+  volume.store().Put(volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction.id, transaction.audit_record_count++),
+                     EncodeToString(record));
+}
+
+void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index) {
+  WriteBehindStore& store = context.volume.store();
+  const Key key = context.volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction, index);
+  if (std::optional<AuditRecord> record = LoadStored<AuditRecord>(store, key))
+    StoreAuditRecord(context, *std::move(record));
+  store.Delete(key);
 }
 
 void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record) {

@@ -20,6 +20,8 @@ std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_vi
 // Sets the time, the client and the host of `record`, and appends it. Drops the oldest records beyond the limits.
 void AppendAuditRecord(const OperationContext& context, AuditRecord record);
 
+// A record of an operation on a branch waits there. This appends it when the transaction commits, with that time.
+void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index);
 // Appends a record under a current name of `inode`, if IsAuditing and `inode` has a link.
 void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record);
 

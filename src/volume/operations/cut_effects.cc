@@ -51,6 +51,11 @@ DrainEffect GetDrainEffect(LiveVolume& volume, const Mutation& mutation) {
   if (!CheckSequence(LoadSession(volume, mutation.session).value, mutation).ok()) {
     return DrainEffect::kExceedsSessionResults;
   }
+  // A transaction is in a cut wholly or not at all. Where transactions are required, every other change fails.
+  const OperationTargets targets = GetProperties(mutation.operation).targets;
+  if (volume.header.transactions.are_required || (!targets.empty() && GetBranchTag(targets.back().inode))) {
+    return DrainEffect::kNone;
+  }
   const DrainEffect effect = GetOperationEffect(volume, mutation.session, mutation.operation);
   return effect == DrainEffect::kNone || IsImporting(volume, mutation.session) ? DrainEffect::kNone : effect;
 }

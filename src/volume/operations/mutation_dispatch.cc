@@ -2,6 +2,7 @@
 
 #include "volume/backup/mirror_target.h"
 #include "volume/backup/staged_changes.h"
+#include "volume/branch/transactions.h"
 #include "volume/operations/cache_locks.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
@@ -32,7 +33,8 @@ bool LeavesRecordsUnchanged(const VolumeHeader& header, const Mutation& mutation
   }
   return std::holds_alternative<CloseSession>(operation) || std::holds_alternative<CreatePin>(operation) ||
          std::holds_alternative<DeletePin>(operation) || std::holds_alternative<SetLock>(operation) ||
-         std::holds_alternative<ReturnLockDelegation>(operation);
+         std::holds_alternative<ReturnLockDelegation>(operation) ||
+         std::holds_alternative<AbortTransaction>(operation) || std::holds_alternative<KeepTransaction>(operation);
 }
 
 // Returns the round whose data `operation` brings, or null.
@@ -61,7 +63,10 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
   return result;
 }
 
-OperationResult ExecuteWithPrivilege(const OperationContext& context, const Mutation& mutation) {
+OperationResult ExecuteWithPrivilege(OperationContext context, const Mutation& mutation) {
+  if (FindRoundOfWrite(context, mutation.operation) == nullptr) {
+    ROWAN_ASSIGN_OR_RETURN(context.branch, AdmitOperation(context, mutation.operation));
+  }
   if (mutation.privilege == Privilege::kUnrestricted) return ExecuteOperation(context, mutation.operation);
   ROWAN_ASSIGN_OR_RETURN(const Operation operation, SquashOperation(context, mutation.privilege, mutation.operation));
   return ExecuteOperation(context, operation);

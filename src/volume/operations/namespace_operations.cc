@@ -75,7 +75,7 @@ bool ContainsDirectory(LiveVolume& volume, const Link& link, InodeId directory) 
   if (!link.IsDirectory() || directory == link.directory->value.id()) return false;
   while (directory && directory != kRootInode) {
     if (directory == link.target->value.id()) return true;
-    directory = volume.map.Load<Inode>(directory)->parent;
+    directory = volume.map.GetVisibleInode(directory).parent;
   }
   return false;
 }
@@ -136,7 +136,7 @@ Status ValidateCreation(const CreateInode& operation) {
 
 Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint32_t mode, uint32_t user_id,
                                uint32_t group_id) {
-  ++context.volume.header.usage.inode_count;
+  if (!GetBranchTag(id)) ++context.volume.header.usage.inode_count;
   Cached<Inode>& inode = context.volume.map.LoadAbsent<Inode>(id);
   inode->attributes = {.inode = id,
                        .mode = mode,
@@ -151,8 +151,8 @@ Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint
 
 Cached<Inode>& InitializeChild(const OperationContext& context, const Inode& parent, const CreateInode& operation) {
   LiveVolume& volume = context.volume;
-  Cached<Inode>& inode =
-      InitializeInode(context, ++volume.header.last_inode, operation.mode, operation.user_id, operation.group_id);
+  const InodeId id = AddBranchTag(GetBranchTag(parent.id()), ++volume.header.last_inode);
+  Cached<Inode>& inode = InitializeInode(context, id, operation.mode, operation.user_id, operation.group_id);
   Attributes& attributes = inode->attributes;
   if (parent.attributes.mode & S_ISGID) {
     attributes.group_id = parent.attributes.group_id;

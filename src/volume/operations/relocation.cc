@@ -93,6 +93,9 @@ Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, Feature
   if (volume.header.backup.revert) {
     return MakeError(ErrorCode::kConflict, "the volume is being reverted");
   }
+  if (GetBranchTag(relocation.inode) || volume.map.IsClaimed(relocation.inode)) {
+    return MakeError(ErrorCode::kConflict, "inode {} belongs to a transaction", relocation.inode);
+  }
   // This comes first, because it moves the live chunks that snapshots cover to history.
   const Status status = RelocateLiveExtents(volume, relocation, feature_version);
   const bool has_changed_history =

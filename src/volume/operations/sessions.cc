@@ -1,6 +1,7 @@
 #include "volume/operations/sessions.h"
 
 #include "rpc/schema/session_limits.h"
+#include "volume/branch/transactions.h"
 #include "volume/operations/quotas.h"
 #include "volume/shard/object_lifecycle.h"
 
@@ -81,6 +82,7 @@ void EndSession(LiveVolume& volume, SessionId id) {
   if (!session.exists()) return;
   for (const Version pin : session->pins) volume.map.history().RemoveSnapshotReference(pin);
   ReleaseRetainedAllowances(volume, id);
+  AbortSessionTransactions(volume, id);
   if (volume.header.exclusive_session == id) volume.header.exclusive_session = SessionId();
   --volume.header.session_count;
   volume.map.cache().Delete(session);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "volume/backup/lost_ranges.h"
+#include "volume/branch/transactions.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/unfinished_files.h"
 
@@ -73,8 +74,10 @@ void SnapshotLiveVolume(const OperationContext& context) {
   LiveVolume& volume = context.volume;
   SaveUnfinishedList(volume, context.feature_version);
   Cached<Usage>& usage = volume.map.Load<Usage>(InodeId());
-  if (usage.value != volume.header.usage) {
-    usage.value = volume.header.usage;
+  Usage live_usage = volume.header.usage;
+  live_usage.used_bytes -= volume.header.transactions.used_bytes;
+  if (usage.value != live_usage) {
+    usage.value = live_usage;
     volume.map.Save(usage);
   }
   if (context.feature_version >= kFeatureVersion3) volume.map.history().BeginSharingReferences(volume.header.version);
@@ -82,6 +85,11 @@ void SnapshotLiveVolume(const OperationContext& context) {
 }
 
 }  // namespace
+
+Status CheckMaySnapshot(LiveVolume& volume) {
+  ROWAN_RETURN_IF_ERROR(CheckNotMerging(volume.header));
+  return CheckSnapshotCapacity(volume);
+}
 
 Version SnapshotLiveRecords(const OperationContext& context) {
   ++context.volume.header.version;
@@ -137,8 +145,8 @@ Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const 
   if (command.hold_id != 0 && (!header.hold || header.hold->hold_id != command.hold_id)) {
     return MakeError(ErrorCode::kConflict, "hold {} has ended", command.hold_id);
   }
-  ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(volume));
   const Version source = command.source_snapshot;
+  ROWAN_RETURN_IF_ERROR(source ? CheckSnapshotCapacity(volume) : CheckMaySnapshot(volume));
   if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({command.volume, source});
   if (command.attempt && context.feature_version >= kFeatureVersion5) {
     ROWAN_RETURN_IF_ERROR(CheckHasNoLostRange(volume, source));
@@ -260,6 +268,7 @@ Status BeginHold(LiveVolume& volume, const HoldVolumeCommand& command) {
   if (header.hold) {
     return MakeError(ErrorCode::kBusy, "volume is held for another snapshot, by hold {}", header.hold->hold_id);
   }
+  ROWAN_RETURN_IF_ERROR(CheckNotMerging(header));
   ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
   header.hold = {command.hold_id, command.timeout};
   return {};
@@ -282,7 +291,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreatePin&
     }
     return MutationResult();
   }
-  ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(context.volume));
+  ROWAN_RETURN_IF_ERROR(CheckMaySnapshot(context.volume));
   SnapshotLiveVolume(context);
   LoadSession(context.volume, context.session)->pins.insert(context.volume.header.version);
   return MutationResult();

@@ -23,6 +23,8 @@ struct NamedSnapshot {
   bool is_restored = false;
 };
 
+// Fails if the volume has too many snapshots, or while a transaction is being merged.
+Status CheckMaySnapshot(LiveVolume& volume);
 // Takes a snapshot with one reference under a new version, even of staged changes.
 Version SnapshotLiveRecords(const OperationContext& context);
 

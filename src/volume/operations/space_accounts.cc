@@ -5,6 +5,7 @@ namespace rowan::volume {
 
 void LiveVolume::AddUsedBytes(const Inode& inode, uint64_t difference) {
   header.usage.used_bytes += difference;
+  if (GetBranchTag(inode.id())) header.transactions.used_bytes += difference;
   if (difference == 0 || inode.id() >= header.quotas.first_uncounted_inode) return;
   Cached<UserAccount>& account = LoadUserAccount(inode.attributes.user_id);
   account->used_bytes += difference;

@@ -1,6 +1,7 @@
 // The queries about space and quotas.
 #include "rpc/schema/snapshot_names.h"
 #include "volume/backup/snapshot_schedule.h"
+#include "volume/branch/transactions.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/user_quotas.h"
@@ -50,14 +51,19 @@ Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVol
                   .inode_count = usage.inode_count,
                   .snapshot_count = header.snapshot_name_count,
                   .deleted_snapshot_count = header.deleted_snapshot_count};
-    if (request.includes_backups) AddBackupTimes(volume, spaces[id]);
+    if (!request.includes_backups) continue;
+    VolumeSpace& space = spaces[id];
+    AddBackupTimes(volume, space);
+    space.requires_transactions = header.transactions.are_required;
+    space.idlest_transaction = FindIdlestTransaction(volume);
+    space.transaction_count = header.transactions.open_transactions.size();
   }
   return spaces;
 }
 
 Result<UserUsagePage> ShardQueries::MeasureSpace(const ScanUserUsageRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
-  const Version snapshot = volume->header.backup.visible_snapshot;
+  const Version snapshot = std::max(volume->header.backup.visible_snapshot, volume->header.map.branches.merge_snapshot);
   const RecordPage page =
       volume->map.history().List({RecordKind::kInode, request.first_inode}, {RecordKind::kInode, InodeId(kMaxInteger)},
                                  snapshot, shard_.options.page_record_count);

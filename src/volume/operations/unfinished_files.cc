@@ -56,7 +56,7 @@ std::pair<std::string_view, bool> SplitImportKey(std::string_view key, const Imp
 std::string BuildPath(LiveVolume& volume, InodeId id) {
   std::string path;
   while (id && id != kRootInode && path.size() < kMaxPathBytes) {
-    const Inode& inode = volume.map.Load<Inode>(id).value;
+    const Inode& inode = volume.map.GetVisibleInode(id);
     path.insert(0, "/" + inode.name);
     id = inode.parent;
   }
@@ -290,7 +290,8 @@ UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnf
   static_assert(VolumeTable::kImports < VolumeTable::kUnfinishedFiles, "the cursor is a key of either table");
   for (const VolumeTable table : {VolumeTable::kImports, VolumeTable::kUnfinishedFiles}) {
     const Key prefix = volume.MakeKey(table);
-    const Key end = prefix.GetPrefixEnd();
+    // The marks in branches concern only their own commits.
+    const Key end = table == VolumeTable::kImports ? prefix.GetPrefixEnd() : volume.MakeKey(table, kFirstBranchInode);
     const std::string_view begin = std::max<std::string_view>(prefix, query.cursor);
     if (begin >= end.view()) continue;
     for (const StoredPair& row : ListStored(volume.store(), begin, end, kMarksPerPage + 1)) {

@@ -9,6 +9,7 @@
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/volume_move.h"
 #include "volume/backup/backup_commands.h"
+#include "volume/branch/transaction_commands.h"
 
 namespace rowan {
 
@@ -289,7 +290,8 @@ using ShardOperation =
                  SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
                  AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
                  DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
-                 RecordVolumeDeletionCommand, MarkIncompleteInodesCommand>;
+                 RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand,
+                 AdvanceCommitCommand, DeleteBranchRecordsCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

@@ -3,6 +3,9 @@
 #include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/shard_backups.h"
 #include "volume/backup/staged_changes.h"
+#include "volume/branch/branch_deletion.h"
+#include "volume/branch/commit.h"
+#include "volume/branch/transactions.h"
 #include "volume/map/incomplete_inodes.h"
 #include "volume/map/reclamation.h"
 #include "volume/operations/audit_trail.h"
@@ -74,6 +77,9 @@ class CommandExecutor {
   Result<Empty> Execute(const ExpireSessions& command);
   Result<Empty> Execute(const ExpireAuditRecords& command);
   Result<Empty> Execute(const FreeUnlinkedInodes& command);
+  Result<Empty> Execute(const SetTransactionModeCommand& command);
+  Result<Empty> Execute(const AdvanceCommitCommand& command);
+  Result<Empty> Execute(const DeleteBranchRecordsCommand& command);
   Empty Execute(const ReclaimRecords&);
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
@@ -133,6 +139,8 @@ Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
         ROWAN_RETURN_IF_ERROR(history.AdvanceRevision(GetSubject(operation), operation.request_id, kMaxSubjects));
       }
       Outcome outcome = Execute(operation);
+      // The sender repeats a snapshot until the merge of a transaction has ended.
+      if (outcome.code() == ErrorCode::kVolumeHeld && feature_version_ >= kFeatureVersion5) return outcome;
       // The sender repeats the request until a moving volume has arrived. Release 0.1 records that refusal too, and
       // all replicas must agree.
       if (outcome.code() != ErrorCode::kVolumeMoved || feature_version_ < kFeatureVersion2) {
@@ -334,6 +342,23 @@ Result<Empty> CommandExecutor::Execute(const ExpireAuditRecords& command) {
 Result<Empty> CommandExecutor::Execute(const FreeUnlinkedInodes& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   BeginInodeSweep(*volume, command);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const SetTransactionModeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  return ConvertToResult(SetTransactionMode(*volume, command.are_required));
+}
+
+Result<Empty> CommandExecutor::Execute(const AdvanceCommitCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  return ConvertToResult(
+      AdvanceCommit({.volume = *volume, .time = time_, .feature_version = feature_version_}, command));
+}
+
+Result<Empty> CommandExecutor::Execute(const DeleteBranchRecordsCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  if (const BranchTag tag = FindEndedBranch(volume->header)) DeleteBranchRecords(*volume, tag);
   return Empty();
 }
 

@@ -1,5 +1,6 @@
 #include "volume/shard/shard_queries.h"
 
+#include "volume/branch/transactions.h"
 #include "volume/map/difference.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/mutation_dispatch.h"
@@ -22,6 +23,7 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
     return Answer(snapshot ? std::vector{snapshot->GetInfo()} : std::vector<SnapshotInfo>());
   }
   if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
+  if (const auto* list = std::get_if<ListTransactionsQuery>(&query)) return Answer(ListTransactions(volume, *list));
   if (std::holds_alternative<GetUsageQuery>(query)) {
     const VolumeHeader& header = volume.header;
     const Usage& usage = volume.GetVisibleUsage();
@@ -104,7 +106,8 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   if (snapshot) return {version, MakeStaleSnapshotError(query.view)};
   if (Status status = CheckFloor(volume, query.floor); !status.ok()) return {version, std::move(status)};
   Result<Answer> answer = AnswerLiveQuery(volume, query.query);
-  if (const auto* read = std::get_if<GetExtentsQuery>(&query.query); read != nullptr && answer.ok()) {
+  if (const auto* read = std::get_if<GetExtentsQuery>(&query.query);
+      read != nullptr && answer.ok() && !GetBranchTag(read->inode)) {
     volume.compaction_hints.RecordRead(read->inode, std::get<ExtentMap>(*answer).extents);
   }
   return {version, std::move(answer)};

@@ -9,6 +9,7 @@
 
 #include "runtime/write_behind_store.h"
 #include "volume/backup/shard_backups.h"
+#include "volume/branch/shard_transactions.h"
 #include "volume/map/map_options.h"
 #include "volume/shard/shard_garbage.h"
 #include "volume/shard/shard_migrations.h"
@@ -34,6 +35,7 @@ class ShardState {
   volume::ShardQueries queries() { return volume::ShardQueries(*shard_); }
   volume::ShardGarbage garbage() { return volume::ShardGarbage(*shard_); }
   volume::ShardMigrations migrations() { return volume::ShardMigrations(*shard_); }
+  volume::ShardTransactions transactions() { return volume::ShardTransactions(*shard_); }
   volume::ShardBackups backups() { return volume::ShardBackups(*shard_); }
 
  private:

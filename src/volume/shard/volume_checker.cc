@@ -61,7 +61,7 @@ VolumeChecker::VolumeChecker(WriteBehindStore& store, VolumeId volume)
     weight_sums_[snapshot] = std::exchange(sum, sum + ComputeWeight(Key(snapshot)));
   }
   weight_sums_[Version(kMaxInteger)] = sum;
-  if (!header_.backup.visible_snapshot) inode_count_balance_.live = SumTerms(InodeId(), header_.usage);
+  if (HasWholeLiveRecords()) inode_count_balance_.live = SumTerms(InodeId(), header_.usage);
 }
 
 uint64_t VolumeChecker::SumWeightsBefore(Version snapshot) const { return weight_sums_.lower_bound(snapshot)->second; }
@@ -81,6 +81,12 @@ void VolumeChecker::AddRecord(std::string_view key, std::string_view value) {
   } else if (table == VolumeTable::kReplacements) {
     const Version end_stamp(reader.ReadInteger());
     history_index_balance_ -= ComputeWeight(Key(end_stamp, reader.ReadRecordKey()));
+  } else if (table == VolumeTable::kBranchRecords) {
+    const StampedValue stamped = SplitStamp(store_, value);
+    if (ReadTrailingRecordKey(key).kind != RecordKind::kChunk || stamped.stamp == kTombstoneStamp) return;
+    for (const ChunkExtent& extent : DecodeStored<Chunk>(store_, stamped.payload).extents) {
+      AddReference(extent.GetSource(volume_).object, extent.length);
+    }
   } else if (table == VolumeTable::kForwards) {
     const auto target = DecodeStored<ObjectRange>(store_, value);
     AddReference(target.object, target.length);
@@ -92,8 +98,8 @@ void VolumeChecker::AddRecord(std::string_view key, std::string_view value) {
 
 void VolumeChecker::AddVersion(const RecordKey& key, Version end_stamp, std::string_view stamped_value) {
   const StampedValue value = SplitStamp(store_, stamped_value);
-  // The live records are incomplete while changes are staged, and the live Usage is in the header.
-  const bool is_live = !end_stamp && !header_.backup.visible_snapshot && key.kind != RecordKind::kUsage;
+  // The live Usage is in the header.
+  const bool is_live = !end_stamp && HasWholeLiveRecords() && key.kind != RecordKind::kUsage;
   const uint64_t weight =
       SumWeightsBefore(end_stamp ? end_stamp : Version(kMaxInteger)) - SumWeightsBefore(value.stamp);
   const auto add_record = [&]<typename T>(std::type_identity<T>) {

@@ -33,6 +33,8 @@ class VolumeChecker {
     uint64_t snapshots = 0;
   };
 
+  // False while changes are staged or partly merged.
+  bool HasWholeLiveRecords() const { return !header_.backup.visible_snapshot && !header_.map.branches.merge_snapshot; }
   // `end_stamp` is Version() for a live record.
   void AddVersion(const RecordKey& key, Version end_stamp, std::string_view stamped_value);
   void AddTerm(InodeId inode, const Balance& term);

@@ -1,0 +1,69 @@
+# Branches: one mechanism for transactions, clones and partial releases
+
+## Problem
+
+An asset is many files. While a tool replaced the 50 tiles of one texture, 3 of 3 releases mixed old and new tiles, and
+no request tells a server that more changes will follow. A transaction (I21) needs a private, writable copy of a
+directory that costs nothing to make, and a commit whose work follows the changes. Clones and `publish --only` need the
+same kind of copy. History in a volume is linear, so none of them fits into it.
+
+## The copy
+
+| Option | Result |
+|---|---|
+| A directory without a name, exchanged at the commit | O(files) for an existing tree, and every file gets a new inode, so hosts and sites lose their caches. |
+| **A branch: an overlay with tombstones on a snapshot** | O(1) to begin. It shares the volume's object table and inode counter. |
+
+## How a branch is addressed
+
+These were reasoned about; only the last was built.
+
+| Option | What must learn it |
+|---|---|
+| Its own volume id | The catalog or each gateway, because ids are random and lead to no shard or grant. Object ids, on the direct path too. Moves, which copy one key prefix. Quotas and allowances, which span two headers. The host needs a second session and floor. |
+| A new kind of view | Every request that names a volume, and every cache and lease key, which are by volume and inode |
+| **A tag in the high 24 bits of the inode number** | `VolumeMap::Load`, and the mount's node ids |
+
+With tags there is one version counter, one session, one object table and one key prefix. So floors, leases, write-back,
+locks, grants, quotas, moves and the collector work unchanged, and EXDEV is a comparison of two numbers. The costs: a
+volume with transactions has at most 2^39 inodes, and tags repeat after 16.7 million transactions. Stored and cached
+records are keyed by the base snapshot, which never repeats.
+
+The records are in a table of their own. In the live table with a stamp above all snapshots they would have needed less
+code, but every scan of compaction would have had to skip tombstones.
+
+## Shared objects
+
+A chunk that is copied up takes a full reference for each extent, as `CopyRange` does. An inherited chunk takes none, and
+the cache keeps a copy of it. Compaction rewrites the extents of snapshots in place, so that copy could name a deleted
+object; `specs/branch_collection.pml` shows it. So the base counts as frozen while the branch is open, as the snapshot of
+a release does. An idle transaction therefore keeps older garbage, and `status` reports it.
+
+The merge copies only the branch's chunks into the live file, through `ExtentEditor`. Copying the inode with its pending
+`ChunkRemoval` would be wrong: that covers chunks by version, and compaction may have raised those of the live file. So
+the validation first turns removals into tombstones.
+
+## The commit
+
+| Option | Result |
+|---|---|
+| One log entry | Seconds on the shard's loop for 100,000 files |
+| Staging behind a visible snapshot, as a revert does | Stops every writer of the volume for as long |
+| Publish first, and merge afterwards | Every operation, scan and snapshot of the live volume would have to read two layers. |
+| **Staging of the claimed inodes only** | Readers get those from a snapshot, and their writers wait. All other files go on. |
+
+A branch of up to 512 records skips the snapshot, and is validated, merged and published in one entry.
+
+A longer merge changes records at versions at which clients still see the old ones. Two mechanisms took a version for a
+moment in time, and would have given wrong answers: the "unchanged" answer for cached extents, and a session's report
+that it no longer uses what was unlinked up to a version (I14). `TransactionTable` keeps what corrects both.
+
+The request to commit is a mutation, and its outcome is a query. A request without a sequence number would be simpler,
+but its delayed duplicate could commit what the user has half changed after a refusal.
+
+## Clones and partial releases
+
+Neither is built. A partial release is a branch on the current release's snapshot that is never merged. It takes a number
+from the volume's versions, by which a view names it without tags, so the keys of sites' and hosts' caches stay valid. A
+clone needs its own name, snapshots and grants, and so its own volume id and header; its `VolumeMap` falls through to the
+base as a branch does, and uses the object table of its source.

@@ -1,0 +1,185 @@
+#include "volume/branch/branch_validator.h"
+
+#include <algorithm>
+#include <set>
+
+#include "volume/branch/commit.h"
+#include "volume/map/extent_editor.h"
+#include "volume/operations/audit_trail.h"
+#include "volume/operations/link_names.h"
+#include "volume/operations/lock_records.h"
+#include "volume/operations/sessions.h"
+
+namespace rowan::volume {
+
+BranchValidator::BranchValidator(const OperationContext& context, CommitProgress& commit, InodeId recalled_inode)
+    : volume_(context.volume),
+      commit_(commit),
+      branch_(volume_.header.map.branches.branches.at(commit.tag)),
+      recalled_inode_(recalled_inode) {}
+
+std::optional<size_t> BranchValidator::Check(const RecordKey& key) {
+  work_count_ = 1;
+  if (key.kind == RecordKind::kEntry) CheckEntry(key);
+  if (key.kind != RecordKind::kInode) return work_count_;
+  const InodeChange change(volume_.map, branch_, key.inode);
+  if (!change.IsChanged()) return work_count_;
+  if (change.own->IsDirectory()) {
+    CheckDirectory(change);
+  } else if (!CheckFile(change)) {
+    return std::nullopt;
+  }
+  return work_count_;
+}
+
+void BranchValidator::ReportRevert() {
+  Report(CommitProblemKind::kReverted, volume_.map.Load<Inode>(AddBranchTag(commit_.tag, branch_.root)).value);
+}
+
+void BranchValidator::CheckEntry(const RecordKey& key) {
+  const EntryChange change(volume_.map, branch_, key);
+  if (!change.IsChanged()) return;
+  CheckLocation(key.inode);
+  const InodeId directory = RemoveBranchTag(key.inode);
+  const Entry* live = change.base == nullptr && volume_.map.FindInBase<Inode>(branch_, directory) == nullptr
+                          ? nullptr
+                          : volume_.map.Find<Entry>(Version(), directory, key.index);
+  if (EntryChange::AreEqual(live, change.base)) return;
+  Report(CommitProblemKind::kChanged,
+         BuildAuditPath(volume_, key.inode, change.own ? change.own->name : change.base->name));
+}
+
+// CheckEntry has located every directory that is new, has been moved or has other entries.
+void BranchValidator::CheckDirectory(const InodeChange& change) {
+  if (change.base == nullptr) return;
+  const Inode& live = change.LoadLive().value;
+  const bool has_own_permissions = change.HasOwnPermissions();
+  if (has_own_permissions || (change.IsMoved() && !change.IsRemoved())) CheckLocation(change.own->id());
+  if (!IsLinked(&live)) return;
+  if ((has_own_permissions || change.IsRemoved()) && !change.HasBasePermissions(live)) {
+    Report(CommitProblemKind::kChanged, change.own.value);
+  }
+  // A removal of one of the base's entries on both sides is a conflict too.
+  if (change.IsRemoved() && live.entry_count > change.base->entry_count) {
+    Report(CommitProblemKind::kNotEmpty, change.own.value);
+  }
+}
+
+bool BranchValidator::CheckFile(const InodeChange& change) {
+  Cached<Inode>& own = change.own;
+  if (!change.IsRemoved()) {
+    // A ChunkRemoval covers chunks by their versions, which compaction may have raised in the live file.
+    while (!own->removals.empty()) {
+      if (work_count_ >= kRecordsPerCommitStep) return false;
+      ExtentEditor editor(volume_, own.value);
+      editor.AdvanceRemoval();
+      volume_.SaveInode(own);
+      work_count_ += 1 + editor.work_count();
+    }
+    if (own->attributes.write_lease_holder && RequestRecall(own->id())) return false;
+  }
+  if (change.base != nullptr) {
+    const Inode& live = change.LoadLive().value;
+    if (!IsLinked(&live) || live.attributes.content_version != change.base->attributes.content_version) {
+      Report(CommitProblemKind::kChanged, own.value);
+      return true;
+    }
+    const bool is_leased = live.attributes.write_lease_holder || FindLockDelegation(volume_, change.id);
+    if (is_leased && RequestRecall(change.id)) return false;
+    if (IsLocked(change)) Report(CommitProblemKind::kLocked, own.value);
+    if (!change.IsRemoved()) {
+      // The recorded name of a file with several links may have been outside the root all along.
+      const std::optional<LinkName> link = FindLinkName(volume_, own.value);
+      if (link && IsBelowRoot(link->parent)) CheckLocation(link->parent);
+      CheckOwnerQuota(change);
+    }
+  }
+  CheckMarks(change);
+  return true;
+}
+
+void BranchValidator::CheckMarks(const InodeChange& change) {
+  const Inode& own = change.own.value;
+  const Inode absent_inode;
+  const Inode& live = change.base != nullptr ? change.LoadLive().value : absent_inode;
+  const auto is_open = [&](const Inode& file) {
+    return file.attributes.write_lease_holder ||
+           std::ranges::any_of(file.writers, [&](SessionId writer) { return LoadSession(volume_, writer).exists(); });
+  };
+  if (is_open(live) || (!change.IsRemoved() && is_open(own))) return Report(CommitProblemKind::kOpenForWriting, own);
+  // An inherited mark has no row, and counts only while the live file has a mark too.
+  const bool is_unfinished = std::ranges::any_of(own.writers, [&](SessionId writer) {
+    return !live.writers.empty() ||
+           volume_.store().Get(volume_.MakeKey(VolumeTable::kUnfinishedFiles, own.id(), writer));
+  });
+  if (is_unfinished) Report(CommitProblemKind::kUnfinished, own);
+}
+
+// The bytes that the file has inherited are still charged to its former owner.
+void BranchValidator::CheckOwnerQuota(const InodeChange& change) {
+  const uint32_t user_id = change.own->attributes.user_id;
+  const QuotaState& quotas = volume_.header.quotas;
+  if (user_id == change.base->attributes.user_id || !quotas.HasUserQuotas() || change.own->uncharged_bytes == 0) return;
+  const UserAccount& account = volume_.LoadUserAccount(user_id).value;
+  const uint64_t quota_bytes = quotas.GetUserQuota(user_id, account);
+  if (quota_bytes == 0) return;
+  if (account.used_bytes + (commit_.transferred_bytes[user_id] += change.own->uncharged_bytes) > quota_bytes) {
+    Report(CommitProblemKind::kQuotaExceeded, change.own.value);
+  }
+}
+
+void BranchValidator::CheckLocation(InodeId directory) {
+  if (std::exchange(last_located_directory_, directory) == directory) return;
+  const auto report = [&](CommitProblemKind kind) { Report(kind, volume_.map.Load<Inode>(directory).value); };
+  std::set<InodeId> descendants;
+  for (InodeId id = RemoveBranchTag(directory);; ++work_count_) {
+    const InodeChange change(volume_.map, branch_, AddBranchTag(commit_.tag, id));
+    const bool is_created = change.own.exists() && change.base == nullptr;
+    if (!is_created && !IsLinked(&change.LoadLive().value)) return report(CommitProblemKind::kRemoved);
+    if (id == branch_.root) return;
+    if (id == kRootInode) return report(CommitProblemKind::kMovedOut);
+    if (!descendants.insert(id).second) return report(CommitProblemKind::kCycle);
+    const bool has_own_parent = is_created || (!change.IsRemoved() && change.IsMoved());
+    id = has_own_parent ? RemoveBranchTag(change.own->parent) : change.LoadLive()->parent;
+  }
+}
+
+bool BranchValidator::IsBelowRoot(InodeId directory) {
+  if (directory == last_located_directory_) return true;
+  for (; GetBranchTag(directory); directory = volume_.map.Load<Inode>(directory)->parent, ++work_count_) {
+    if (RemoveBranchTag(directory) == branch_.root) return true;
+  }
+  return false;
+}
+
+// As outside a transaction, a cache lock prevents only a change of the data.
+bool BranchValidator::IsLocked(const InodeChange& change) {
+  for (const auto& [session, locks] : LoadLocks(volume_, change.id).by_open_session) {
+    for (const FileLock& lock : locks) {
+      if (!IsCacheLock(lock.type) || change.HasOwnData()) return true;
+    }
+  }
+  return false;
+}
+
+bool BranchValidator::RequestRecall(InodeId inode) {
+  // The recall of the live file follows that of the branch's, which must not be repeated then.
+  if (inode == recalled_inode_ || RemoveBranchTag(inode) == recalled_inode_) return false;
+  commit_.leased_inode = inode;
+  return true;
+}
+
+void BranchValidator::Report(CommitProblemKind kind, const Inode& inode) {
+  const LinkName link = FindLinkName(volume_, inode).value_or(LinkName{inode.parent, inode.name});
+  Report(kind, BuildAuditPath(volume_, link.parent, link.name));
+}
+
+void BranchValidator::Report(CommitProblemKind kind, std::string path) {
+  std::vector<CommitProblem>& problems = commit_.problems;
+  CommitProblem problem{kind, std::move(path)};
+  if (problems.size() < kMaxCommitProblems && std::ranges::count(problems, problem) == 0) {
+    problems.push_back(std::move(problem));
+  }
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,47 @@
+// Finds the reasons for which a branch cannot be merged into the live volume: the rules of CommitProblemKind.
+//
+// A name or file conflicts if both sides have changed it since the base. A directory is compared by its parts, so both
+// may change different names in it. Reads, and the times of directories, never conflict.
+#pragma once
+
+#include "volume/branch/branch_changes.h"
+#include "volume/operations/operations.h"
+
+namespace rowan::volume {
+
+class BranchValidator {
+ public:
+  // Lives for one step, and adds to the problems of `commit`. `recalled_inode` is as in AdvanceCommitCommand.
+  BranchValidator(const OperationContext& context, CommitProgress& commit, InodeId recalled_inode);
+
+  // `key` is that of a stored record of the branch. Returns the work done, or nothing if the step must end, and the
+  // next one must check the same record again.
+  std::optional<size_t> Check(const RecordKey& key);
+  void ReportRevert();
+
+ private:
+  void CheckEntry(const RecordKey& key);
+  void CheckDirectory(const InodeChange& change);
+  // Returns false as Check returns nothing.
+  bool CheckFile(const InodeChange& change);
+  void CheckMarks(const InodeChange& change);
+  void CheckOwnerQuota(const InodeChange& change);
+  // Checks that the tagged `directory` will be below the branch's root, after the merge.
+  void CheckLocation(InodeId directory);
+  bool IsBelowRoot(InodeId directory);
+  bool IsLocked(const InodeChange& change);
+  // Returns true if the leader must first recall a lease on `inode`.
+  bool RequestRecall(InodeId inode);
+
+  void Report(CommitProblemKind kind, const Inode& inode);
+  void Report(CommitProblemKind kind, std::string path);
+
+  LiveVolume& volume_;
+  CommitProgress& commit_;
+  const Branch& branch_;
+  const InodeId recalled_inode_;
+  InodeId last_located_directory_;
+  size_t work_count_ = 0;
+};
+
+}  // namespace rowan::volume
