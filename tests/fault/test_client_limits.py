@@ -78,8 +78,8 @@ def test_mount_replies_without_new_threads(files_cluster, tmp_path):
         (writer.path / str(index)).write_bytes(content)
     mount = files_cluster.mount("files")
     pid = mount.get_pid()
-    # While any mount of the host has a writable mapping, reads are inspected and answered on workers.
-    with open(writer.path / "mapped", "w+b") as file:
+    # While a mount has a writable mapping, its reads are answered on workers.
+    with open(mount.path / "data.mdb", "w+b") as file:
         file.truncate(1)
         with mmap.mmap(file.fileno(), 1) as mapping:
             mapping[0] = 1
@@ -95,7 +95,7 @@ def test_mapping_is_refreshed_after_a_time_without_new_threads(files_cluster, tm
     (writer.path / "file").write_bytes(b"0")
     pid, trace_path = mount.get_pid(), tmp_path / "trace"
     with open(writer.path / "file", "r+b", buffering=0) as output, open(mount.path / "file", "rb") as file, \
-            mmap.mmap(file.fileno(), 1, prot=mmap.PROT_READ) as mapping, ThreadPoolExecutor(1) as executor:
+            mmap.mmap(file.fileno(), 1, mmap.MAP_PRIVATE) as mapping, ThreadPoolExecutor(1) as executor:
         assert mapping[:] == b"0"
         # The first refresh leaves an idle worker, which then needs a thread for the second.
         os.pwrite(output.fileno(), b"1", 0)

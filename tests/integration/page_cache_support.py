@@ -5,6 +5,7 @@ import ctypes
 import errno
 import mmap
 import os
+import subprocess
 import threading
 from pathlib import Path
 
@@ -122,6 +123,17 @@ def create_unreadable_buffer():
 
 def is_waiting_for_mount(task_directory):
     return any(name in (task_directory / "wchan").read_text() for name in ("request_wait_answer", "fuse"))
+
+
+def list_wait_channels(pid):
+    """Returns the kernel function in which each remaining thread of the process sleeps."""
+    command = ["ps", "-L", "-o", "stat=,wchan:40=", "-p", str(pid)]
+    lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
+    return [line for line in lines if not line.startswith("Z")]
+
+
+def is_waiting_for_page(pid):
+    return any(name in line for line in list_wait_channels(pid) for name in ("folio", "request_wait_answer"))
 
 
 def submit_waiting_call(executor, function, *arguments):

@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from exerciser_support import punch_hole
+from format_archives import start_archived_cluster
 from harness import wait_until
 from mapping_support import (NUMPY_READER_SCRIPT, NUMPY_SUM_LINE, NUMPY_WRITER_SCRIPT, SQLITE_SCRIPT, check_lmdb,
                              check_sqlite, check_wal_database, create_wal_database, run_python)
@@ -98,6 +99,18 @@ def test_patterns_replace_the_default(shots_cluster, tmp_path):
         result = shots_cluster.run("mount", "shots", tmp_path, "--state-directory", shots_cluster.root / "state",
                                    "--mappable-files", *options, check=False)
         assert result.returncode == 1 and message in result.stderr
+
+
+@requires_root
+def test_files_become_mappable_with_the_confirmation_of_the_upgrade(create_cluster, fuse):
+    with start_archived_cluster(create_cluster, "format-4") as cluster:
+        cluster.run("volume", "create", "databases")
+        mount = cluster.mount("databases")
+        (mount.path / NAME).write_bytes(b"x")
+        assert not is_path_mappable(mount.path / NAME)
+        assert "until `rowan cluster upgrade`" in (mount.state_directory / "log").read_text()
+        wait_until(lambda: cluster.run("cluster", "upgrade", check=False).returncode == 0, "the upgrade succeeds")
+        wait_until(lambda: is_path_mappable(mount.path / NAME), "the mount has learned of the upgrade", 120)
 
 
 def test_first_open_decides_for_all_names(mounts):

@@ -3,7 +3,9 @@
 import contextlib
 import errno
 import mmap
+import multiprocessing
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -12,8 +14,9 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, expect_errno, run, start_python
-from page_cache_support import INTERFERENCE_SCRIPT, PAGE, RWF_NOAPPEND, append_bytes, read_with_sendfile
+from mount_support import MIB, expect_errno, requires_root, run, start_python
+from page_cache_support import (INTERFERENCE_SCRIPT, PAGE, RWF_NOAPPEND, append_bytes, is_waiting_for_page, pause_nodes,
+                                read_with_sendfile)
 
 # Prints the number of copies that had a zero byte, and the number of distinct sizes that it saw.
 COPIER_SCRIPT = """
@@ -140,6 +143,29 @@ def test_growth_waits_for_a_preempted_process_that_has_received_the_descriptor(m
             assert read_run_time() > initial_run_time
 
 
+@requires_root
+def test_growth_does_not_inspect_a_process_that_has_not_run(shots_cluster, tmp_path):
+    mount = shots_cluster.mount("shots")
+    with open(mount.path / "log", "a+b", 0) as log, start_python("print(flush=True); input()") as sleeper:
+        def append_beside_mapping():
+            for _ in range(5):
+                log.write(b"line\n")
+                with mmap.mmap(log.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+                    assert mapping[-1] == ord("\n")
+
+        assert sleeper.stdout.readline()
+        wait_until(lambda: "State:\tS" in Path(f"/proc/{sleeper.pid}/status").read_text(), "the process sleeps")
+        append_beside_mapping()
+        command = ["strace", "-f", "-e", "trace=%file", "-o", tmp_path / "trace", "-p", str(mount.get_pid())]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+            assert b"attached" in tracer.stderr.readline()
+            append_beside_mapping()
+            tracer.terminate()
+        sleeper.stdin.write("\n")
+    trace = (tmp_path / "trace").read_text()
+    assert f"/proc/{os.getpid()}/task" in trace and f"/proc/{sleeper.pid}/" not in trace
+
+
 @pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])
 def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copier_count, rewrite_count):
     """With many copiers, a lookup can span the last close of the file and its next open."""
@@ -247,6 +273,30 @@ def test_append_flag_of_one_call_overwrites_nothing(mounts):
         for index in range(6):
             os.pwritev((first, second)[index % 2].fileno(), [b"%d" % index], 0, os.RWF_APPEND)
     assert (mounts[0] / "log").read_bytes() == b"012345"
+
+
+def test_append_flag_follows_a_copy_whose_caller_was_killed(shots_cluster):
+    """After its commit, the copy waits for a drop of its source's pages, and that for a page read."""
+    mount = shots_cluster.mount("shots", "--gateway", "gateway-0")
+    local, remote = mount.path, shots_cluster.mount("shots", "--gateway", "gateway-1").path
+    (remote / "source").write_bytes(b"c" * 8 * MIB)
+    with open(local / "source", "rb") as source, open(local / "target", "wb", 0) as target, \
+            mmap.mmap(source.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+        reader = multiprocessing.Process(target=lambda: mapping[4 * MIB])
+        copier = multiprocessing.Process(target=os.copy_file_range, args=(source.fileno(), target.fileno(), PAGE, 0, 0))
+        with pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
+            reader.start()
+            wait_until(lambda: is_waiting_for_page(reader.pid), "the page fault waits")
+            os.utime(remote / "source")
+            wait_until(lambda: is_waiting_for_page(mount.get_pid()), "the drop waits")
+            copier.start()
+            wait_until(lambda: (remote / "target").stat().st_size == PAGE, "the copy has committed")
+            copier.kill()
+            copier.join()
+        reader.join()
+        assert copier.exitcode == -signal.SIGKILL
+        os.pwritev(target.fileno(), [b"record"], 0, os.RWF_APPEND)
+    assert (remote / "target").read_bytes() == b"c" * PAGE + b"record"
 
 
 def test_call_can_turn_off_the_append_flag_of_its_file(mounts):

@@ -11,7 +11,7 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, requires_root, start_python, try_lock
-from page_cache_support import pause_nodes
+from page_cache_support import is_waiting_for_page, list_wait_channels, pause_nodes
 
 # After a line of input, it loads the byte at the offset argv[2].
 PAGE_READER = """
@@ -40,17 +40,6 @@ def cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 1)
     cluster.run("volume", "create", "shots")
     return cluster
-
-
-def list_wait_channels(pid):
-    """Returns the kernel function in which each remaining thread of the process sleeps."""
-    command = ["ps", "-L", "-o", "stat=,wchan:40=", "-p", str(pid)]
-    lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
-    return [line for line in lines if not line.startswith("Z")]
-
-
-def is_waiting_for_page(pid):
-    return any(name in line for line in list_wait_channels(pid) for name in ("folio", "request_wait_answer"))
 
 
 def find_watchdogs(supervisor_pid):
