@@ -17,3 +17,5 @@ the file's descriptors give EIO.
 **Test.** `tests/upgrade/check_mixed_releases.py`.
 It needs `make test-upgrade PREVIOUS_RELEASE=375f99c`, which CI does not run.
 `test_open_that_landlock_refuses_keeps_the_file_after_a_takeover` is an expected failure for an open file.
+
+**Closed in 0.5** ([old versions](../../old-versions.md)). Such a mount is no longer taken over, and its code and tests are deleted.

@@ -20,3 +20,5 @@ Taking each file's inode lock at the start would exclude such calls. That was no
 Tests: `test_asynchronous_overwrite_succeeds_after_a_takeover` (expected to fail for a hidden caller) and
 `test_asynchronous_append_overwrites_nothing_after_a_takeover` in `check_mixed_releases.py`.
 Only `make test-upgrade` runs them.
+
+**Closed in 0.5** ([old versions](../../old-versions.md)). A mount of 0.3 is no longer taken over, and the inference and its tests are deleted.

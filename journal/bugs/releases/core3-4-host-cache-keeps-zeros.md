@@ -22,3 +22,7 @@ rejected, because it breaks `getcwd` in running jobs.
 
 **Tests.** `test_unverified_site_maps.py`, `test_next_mount_discards_what_was_cached_from_unverified_site_maps`.
 `test_running_mount_discards_what_was_cached_from_unverified_site_maps` is the expected failure of the limit.
+
+**Closed in 0.5** ([old versions](../../old-versions.md)). A site serves nobody until it has compared its maps, so the polling and its tests are deleted.
+A mount deletes an unverified cache at its start, and does not take over a mount that has one. Tests: `SiteStagesADamagedMapAgainBeforeItServes`,
+`test_disk_cache_is_kept_only_if_it_is_from_verified_maps`.

@@ -13,3 +13,6 @@
 - **Test:** `SiteRefusesOnlyTheDamagedFilesIfEveryReplicaIsDamagedToo`, `GatewayRefusesADamagedFileIfEveryReplicaIsDamaged`.
 - **Expected failure:** `GatewayRefusesADamagedSparseFileIfEveryReplicaIsDamaged`. It would need a scan of the file's map, or the
   result of the last comparison, which a new leader lacks. Neither has been attempted.
+
+**Closed in 0.5** ([old versions](../../old-versions.md)). The shard marks the incomplete inodes, and mirrors copy the mark.
+Tests: `SparseFileNeverReadsAsZerosIfEveryReplicaIsDamaged`, `IncompleteInodesTest`.

@@ -15,3 +15,7 @@ follower whose disk is nearly full still counts as a copy, because a response do
 **Test.** `StoreThatLacksRecordsMakesNoOtherRedundant` and `LeaderThatLacksRecordsSendsNoSnapshotToAFullDisk`. The expected
 failures are `test_damaged_replica_does_not_replace_the_last_whole_map` and
 `StoreThatLacksRecordsOnAFullDiskMakesNoOtherRedundant`.
+
+**Closed in 0.5** ([old versions](../../old-versions.md)). A damaged leader commits nothing for hosts, so no follower falls behind it, and the
+comparison begins at the start. A damaged follower reports no lack of space, so it counts as no copy.
+Tests: `DamagedLeaderServesNothingUntilTheWholeReplicaReturns`, `StoreThatLacksRecordsOnAFullDiskMakesNoOtherRedundant`.

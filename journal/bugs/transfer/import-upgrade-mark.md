@@ -1,4 +1,4 @@
-# import-upgrade: an import that is repeated across `cluster upgrade` keeps its first mark (open)
+# import-upgrade: an import that is repeated across `cluster upgrade` keeps its first mark
 
 **Found by** reading, in an independent model-run test of the imports, and then reproduced.
 
@@ -11,3 +11,6 @@ before the upgrade was still running, which is backup-14 (`RunningImportFromBefo
 records in both cases, so it keeps the mark, which only delays a publish.
 
 **Test.** `test_import_that_is_repeated_after_the_upgrade_ends_its_mark`, an expected failure.
+
+**Closed in 0.5** ([old versions](../../old-versions.md)). No import of 0.3 can run at feature version 5, so the failed attempt is now safe.
+Test: `RepeatedImportEndsAMarkWithoutASource`.
