@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 
 import pytest
@@ -110,6 +111,22 @@ def test_publish_drains_writers_of_both_releases(old_cluster, old_release, optio
     releases = cluster.mount_release("assets").path
     for index in range(len(mounts)):
         assert {path.read_bytes() for path in releases.glob(f"releases/*/assets/{index}/*")} == {CONTENT}
+
+
+def test_old_host_cannot_change_a_file_that_a_new_host_has_mapped(create_cluster, old_release):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    cluster.run("volume", "create", "assets")
+    old_path, new_path = (mount / "index-shm" for mount in mount_with_each_release(cluster, old_release, "assets"))
+    new_path.write_bytes(bytes(4096))
+    with (old_path.open("r+b", buffering=0) as old_file, new_path.open("r+b", buffering=0) as new_file,
+          mmap.mmap(new_file.fileno(), 0) as mapping):
+        mapping[:3] = b"new"
+        mapping.flush()
+        assert os.pread(old_file.fileno(), 3, 0) == b"new"
+        fcntl.lockf(old_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with expect_errno(errno.EBUSY):
+            old_file.write(b"old")
+        assert mapping[:3] == b"new"
 
 
 def test_old_programs_work_on_a_cluster_that_this_build_has_created(create_cluster, old_release, tmp_path):

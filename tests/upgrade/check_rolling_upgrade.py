@@ -10,7 +10,7 @@ import pytest
 
 from format_archives import FRAME, start_archived_cluster
 from harness import run_rowan, wait_until
-from upgrade_support import NEW_FEATURE_VERSION, NEW_RELEASE, OLD_FEATURE_VERSION, restart_node, run_task
+from upgrade_support import NEW_FEATURE_VERSION, NEW_RELEASE, OLD_FEATURE_VERSION, can_map_files, restart_node, run_task
 from workload import Workload, count_log_lines, create_volumes, generate_data, start_clients, wait_until_consistent
 
 QUOTA_BYTES = 32 << 20
@@ -50,6 +50,7 @@ class Farm:
     def __init__(self, cluster, old_release):
         self.cluster = cluster
         self.release_count = 0
+        self.is_confirmed = False
         self.release_mounts = []
         self.write_back_mounts = {"buffered": [], "limited": []}
         cluster.run("access", "issue", "render", cluster.root / "render")
@@ -75,10 +76,15 @@ class Farm:
 
     def run_task(self, index):
         for mounts in (self.mounts, *self.write_back_mounts.values()):
-            run_task(mounts[index % 2], mounts[1 - index % 2], f"task-{index}")
+            run_task(mounts[index % 2], mounts[1 - index % 2], f"task-{index}", index % 2 == 0 or self.is_confirmed)
         number = self.release_count
         texture = (self.release_mounts[index % 2] / "current/assets/texture").read_bytes()
         assert texture in (generate_data(later, 200_000) for later in range(number, self.release_count + 2))
+
+    def wait_until_hosts_are_informed(self):
+        for _, new_mount in (self.mounts, *self.write_back_mounts.values()):
+            wait_until(lambda: can_map_files(new_mount), "the new host has learned of the confirmation")
+        self.is_confirmed = True
 
     def restart_nodes(self, names, release):
         for name in names:
@@ -104,6 +110,7 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
         wait_until(lambda: count_log_lines(cluster, "the replicas are equal at feature version 5") >= shard_count,
                    "every shard has compared its replicas")
         assert count_log_lines(cluster, "rebuilding the replicas") == 0
+        farm.wait_until_hosts_are_informed()
         cluster.run("volume", "quota", "limited", "--user", os.getuid(), QUOTA_BYTES // 2)
         farm.restart_nodes(["gateway-0", "gateway-1", "site-0", "meta-0"], NEW_RELEASE)
     # The old hosts come back as new ones, with their state directories.

@@ -81,7 +81,7 @@ def test_writable_mount_without_shared_mappings_is_taken_over_while_in_use(old_c
                 assert observed.read() == CONTENT + b"appended"
                 with expect_errno(errno.EAGAIN):
                     fcntl.flock(observed, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        run_task(live.path, observer, f"task-{phase}")
+        run_task(live.path, observer, f"task-{phase}", uses_mapping=phase == "confirmed")
         wait_until(lambda: cluster.run_json("volume", "unfinished", "assets") == [], "the files are finished")
 
 
@@ -100,7 +100,7 @@ def test_writable_mount_with_shared_mappings_serves_on_after_the_refusal(old_clu
     live.stop()
     take_over(live)
     assert (live.path / "frame").read_bytes() == CONTENT + b"appended"
-    run_task(live.path, observer, "task")
+    run_task(live.path, observer, "task", uses_mapping=False)
 
 
 @pytest.mark.parametrize("is_verified", [True, False])

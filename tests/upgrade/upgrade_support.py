@@ -1,5 +1,6 @@
 """Shared by the tests that run two releases."""
 
+import errno
 import fcntl
 import mmap
 import os
@@ -38,7 +39,19 @@ def mount_with_each_release(cluster, old_release, volume, *options):
     return mounts
 
 
-def run_task(writer, reader, name):
+def can_map_files(mount):
+    """Whether a mappable file allows MAP_SHARED. For this build that begins with the confirmation."""
+    with (mount / "probe-shm").open("w+b", buffering=0) as file:
+        file.truncate(4096)
+        try:
+            mmap.mmap(file.fileno(), 4096).close()
+        except OSError as error:
+            assert error.errno == errno.ENODEV
+            return False
+        return True
+
+
+def run_task(writer, reader, name, uses_mapping=True):
     """Uses every kind of mutation through one mount, and checks the result through another."""
     content = generate_data(name, 300_000)
     (writer / name).mkdir()
@@ -47,9 +60,12 @@ def run_task(writer, reader, name):
         fcntl.flock(file, fcntl.LOCK_EX)
         file.write(content + b"excess")
         file.truncate(len(content))
-        with mmap.mmap(file.fileno(), 4096) as mapping:
-            mapping[:6] = b"header"
-            mapping.flush()
+        if uses_mapping:
+            with mmap.mmap(file.fileno(), 4096) as mapping:
+                mapping[:6] = b"header"
+                mapping.flush()
+        else:
+            os.pwrite(file.fileno(), b"header", 0)
     os.setxattr(writer / name / "partial-shm", "user.task", name.encode())
     (writer / name / "partial-shm").rename(writer / name / "frame")
     (writer / name / "link").symlink_to("frame")
