@@ -189,7 +189,7 @@ class VolumeInode final : public TreeInode {
 
   Task<Status> Modify(Operation operation) {
     is_modified_ = true;
-    operation = AddCaller(std::move(operation), geteuid(), tree_.client.feature_version());
+    operation = AddCaller(std::move(operation), geteuid());
     co_return (co_await tree_.window.Run(SendMutation(std::move(operation)))).status();
   }
 

@@ -13,8 +13,7 @@ class AuditFailoverTest : public ScenarioTest, public testing::WithParamInterfac
  protected:
   // Makes a change, and adds the record that it must leave, without the time.
   Task<Status> Change(SimulatedClient& client, Operation operation, AuditRecord record) {
-    ROWAN_CO_RETURN_IF_ERROR(
-        co_await client.volume().Mutate(AddCaller(std::move(operation), kArtist, kFeatureVersion3)));
+    ROWAN_CO_RETURN_IF_ERROR(co_await client.volume().Mutate(AddCaller(std::move(operation), kArtist)));
     record.client_name = record.host_name = client.host().name();
     record.user_id = kArtist;
     expected_records_[record.host_name].push_back(std::move(record));

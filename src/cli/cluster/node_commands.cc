@@ -358,7 +358,7 @@ Status WaitUntilShardsHaveLeaders(AdminClient& admin, const NodeInfo& gateway) {
   }
 }
 
-// The catalog also checks the dependencies, unless it runs version 0.3. A running meta server then leaves its groups
+// The catalog also checks the dependencies. A running meta server then leaves its groups
 // before it stops, so that they tolerate a failure throughout.
 Status PrepareRemoval(AdminClient& admin, const NodeInfo& node, bool is_forced) {
   WaitUntilSuccessorIsKnown(admin, node);

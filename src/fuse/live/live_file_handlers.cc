@@ -198,25 +198,9 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   Caller caller = GetCaller(request);
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
-  // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
-  const bool needs_truncation = (file.flags & O_TRUNC) != 0;
-  // For a read-only handle, the kernel checks only after the reply that the file is no running program (I19).
-  const bool may_be_running =
-      open_files_.contains(attributes.inode) || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  if (needs_truncation && !IsWritable(file.flags) && may_be_running) co_return ReplyError(request, ETXTBSY);
-  // Landlock needs no_new_privs, unless an administrator applies it. The kernel empties its copy at the reply, which
-  // no other handle may see before the truncation.
-  const auto credentials = needs_truncation ? inspector().FindCredentials(caller.thread_id()) : std::nullopt;
-  const bool is_deferred = credentials && credentials->has_no_new_privileges && !open_files_.contains(attributes.inode);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                            co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
   PendingHandle handle(*this, attributes.inode, file.flags);
-  if (is_deferred) {
-    pending_truncations_.Add(caller.thread_id(), attributes.inode, handle.id(),
-                             PendingTruncations::Trigger::kGetCapabilities);
-  } else if (needs_truncation) {
-    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes));
-    page_cache_.RecordExactSize(attributes);
-  }
   co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
 }
 
@@ -232,19 +216,6 @@ Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Att
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CommitAttributes(request, change));
   if (change.is_open_for_writing) FindOpenFile(file.inode.value())->ExpectDescriptor();
   co_return attributes;
-}
-
-Task<Status> LiveFileSystem::RunDeferredTruncation(fuse_req_t request, InodeId inode, uint64_t handle) {
-  // The kernel ignores the error of its GETXATTR, so the open succeeds, and only the handle can fail.
-  absl::Cleanup fail_handles = [&] {
-    if (const auto file = FindOpenFile(inode.value())) file->FailTruncation(handle);
-  };
-  const absl::Cleanup remove_truncation = [&] { pending_truncations_.Remove(handle); };
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await FetchAttributes(inode));
-  ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes));
-  page_cache_.RecordExactSize(attributes);
-  std::move(fail_handles).Cancel();
-  co_return Status{};
 }
 
 Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, SetAttributes change) {

@@ -111,7 +111,7 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   const Status permission = co_await permissions_.CheckMutation(caller, operation);
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   resolver_.ForgetThread(caller.thread_id());
-  operation = AddCaller(std::move(operation), fuse_req_ctx(request)->uid, client_.feature_version());
+  operation = AddCaller(std::move(operation), fuse_req_ctx(request)->uid);
   // Like a write, an allocation has the permission of its handle, whatever the file's mode is.
   const bool is_as_nobody = caller.is_squashed() && !std::holds_alternative<AllocateRange>(operation);
   const uint64_t update_count = watcher_.update_count();
@@ -251,11 +251,6 @@ Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
   const InodeId inode(node);
-  if (const auto handle =
-          pending_truncations_.FindHandle(caller.thread_id(), inode, PendingTruncations::Trigger::kGetCapabilities);
-      handle && name == kCapabilityXattrName) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await RunDeferredTruncation(request, inode, *handle));
-  }
   // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
   if (IsAclName(name) && !kernel_cache_.TryKeepAcl(inode)) {
     // An update enters the mount point, for which the kernel may need the root's ACL.

@@ -115,8 +115,6 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags);
   // Empties `file` for the O_TRUNC of an open that has added its handle.
   Task<Result<Attributes>> TruncateForOpen(fuse_req_t request, Attributes file);
-  // The same in the GETXATTR that follows an OPEN: see PendingTruncations.
-  Task<Status> RunDeferredTruncation(fuse_req_t request, InodeId inode, uint64_t handle);
   // Commits a SETATTR. A truncation of a file that is open for writing makes it unfinished (I17).
   Task<Result<Attributes>> CommitAttributes(fuse_req_t request, SetAttributes change);
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;

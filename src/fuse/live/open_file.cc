@@ -149,7 +149,6 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
-  untruncated_handles_.erase(handle);
   state_.pending_handles.erase(handle);
   state_.page_write_errors.erase(handle);
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
@@ -171,9 +170,6 @@ Task<> OpenFile::BeginChange(pid_t thread_id) {
 }
 
 Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> change) {
-  if (kind != ChangeKind::kTruncation && untruncated_handles_.contains(handle)) {
-    co_return MakeError(ErrorCode::kIoError, "the open of handle {} has failed to truncate inode {}", handle, inode());
-  }
   absl::Cleanup on_failure = [this] {
     MarkUnfinished(/*thread_id=*/0);
     RecordFailure(UnfinishedCause::kWriteFailed);
@@ -247,19 +243,12 @@ void OpenFile::ClearFailure() {
   state_.awaits_first_data = has_writable_handles();
   killed_writers_.ForgetEarlierWriting();
   state_.failed_handles.clear();
-  untruncated_handles_.clear();
   RetainState();
 }
 
 void OpenFile::FailHandles() {
   for (const auto& [handle, is_writable] : state_.handles) state_.failed_handles.insert(handle);
   RecordFailure(UnfinishedCause::kWriteBackFailed);  // The client forgets the loss even if the close is refused.
-}
-
-void OpenFile::FailTruncation(uint64_t handle) {
-  untruncated_handles_.insert(handle);
-  for (const auto& [open_handle, is_writable] : state_.handles) state_.failed_handles.insert(open_handle);
-  RecordFailure(UnfinishedCause::kWriteFailed);
 }
 
 Status OpenFile::CheckHandle(uint64_t handle) const {

@@ -97,9 +97,6 @@ class OpenFile {
 
   // Call it when buffered changes are lost. The present handles may have seen them, so they fail until ClearFailure.
   void FailHandles();
-  // Call it when the open of `handle` has succeeded without its truncation. Its writes would mix with the old content,
-  // so they fail too until ClearFailure.
-  void FailTruncation(uint64_t handle);
   // kIoError if `handle` has failed, or the file has lost its cache lock. Call it after a read, because the read may be
   // what detects the loss.
   Status CheckHandle(uint64_t handle) const;
@@ -221,8 +218,7 @@ class OpenFile {
   KilledWriterDetector killed_writers_;
   // It becomes `state_.failure` unless data is written after it. A successor takes it for final.
   std::optional<UnfinishedCause> provisional_failure_;
-  bool is_opening_ = false;                 // See ExpectDescriptor.
-  std::set<uint64_t> untruncated_handles_;  // See FailTruncation.
+  bool is_opening_ = false;  // See ExpectDescriptor.
   bool has_pending_close_ = false;
   TimePoint mark_time_;  // When `state_.is_unfinished` was set.
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.

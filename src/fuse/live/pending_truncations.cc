@@ -9,16 +9,16 @@ PendingTruncations::PendingTruncations(RetainedMemory& memory) : memory_(memory)
   }
 }
 
-void PendingTruncations::Add(pid_t thread_id, InodeId inode, uint64_t handle, Trigger trigger) {
-  const Truncation truncation{thread_id, inode, handle, trigger};
+void PendingTruncations::Add(pid_t thread_id, InodeId inode, uint64_t handle) {
+  const Truncation truncation{thread_id, inode, handle};
   RetainedRecord record(&memory_, RecordKind::kPendingTruncation);
   record.Store(truncation);
   truncations_[handle] = {truncation, std::move(record)};
 }
 
-std::optional<uint64_t> PendingTruncations::FindHandle(pid_t thread_id, InodeId inode, Trigger trigger) const {
+std::optional<uint64_t> PendingTruncations::FindHandle(pid_t thread_id, InodeId inode) const {
   for (const auto& [handle, entry] : truncations_) {
-    if (entry.first.thread_id == thread_id && entry.first.inode == inode && entry.first.trigger == trigger) {
+    if (entry.first.thread_id == thread_id && entry.first.inode == inode) {
       return handle;
     }
   }

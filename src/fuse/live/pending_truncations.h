@@ -3,10 +3,6 @@
 // The kernel takes such a file for new, and so never truncates it. It can also still refuse the open after the reply,
 // so the CREATE must not truncate it either (I19). But within the same call the thread is certain to send either the
 // RELEASE of the handle, if the open is refused, or a GETATTR of the file. The truncation belongs to that GETATTR.
-//
-// With FUSE_CAP_ATOMIC_O_TRUNC, an OPEN has such a truncation too, which Landlock can refuse after the reply. Only if
-// it does not, the kernel asks for the file's capabilities within that call, and the truncation belongs to that
-// GETXATTR.
 #pragma once
 
 #include <sys/types.h>
@@ -23,18 +19,19 @@ class PendingTruncations {
  public:
   explicit PendingTruncations(RetainedMemory& memory);
 
-  enum class Trigger : uint8_t { kGetAttributes, kGetCapabilities };
-
-  void Add(pid_t thread_id, InodeId inode, uint64_t handle, Trigger trigger = Trigger::kGetAttributes);
-  // The handle for which `inode` must be truncated before the thread's `trigger` request is answered.
-  std::optional<uint64_t> FindHandle(pid_t thread_id, InodeId inode, Trigger trigger = Trigger::kGetAttributes) const;
+  void Add(pid_t thread_id, InodeId inode, uint64_t handle);
+  // The handle for which `inode` must be truncated before the thread's GETATTR is answered.
+  std::optional<uint64_t> FindHandle(pid_t thread_id, InodeId inode) const;
   void Remove(uint64_t handle);
 
  private:
+  enum class Trigger : uint8_t { kGetAttributes, kGetCapabilities };
+
   struct Truncation {
     pid_t thread_id = 0;
     InodeId inode;
     uint64_t handle = 0;
+    // Unused. Only mounts that are no longer taken over had another value.
     Trigger trigger = Trigger::kGetAttributes;
 
     static constexpr size_t kBaseFieldCount = 3;

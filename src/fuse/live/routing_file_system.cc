@@ -137,20 +137,11 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
 void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
   using enum Use;
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    const bool is_change = (file->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY;
+    const bool is_change = (file->flags & O_ACCMODE) != O_RDONLY;
     is_change ? ForwardWritableOpen(request, node, file)
               : Forward<&FileSystem::Open, kHandleChange>(request, node, file);
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
-    // The kernel ignores the error of a request that truncates, so a routine signal must not cancel it.
-    const VolumeTable::Volume* const volume = FromRequest(request).FindVolume(node);
-    if (volume != nullptr && volume->attachment.file_system &&
-        volume->attachment.file_system->pending_truncations_.FindHandle(
-            fuse_req_ctx(request)->pid, volume->GetNodeMap().GetInode(node),
-            PendingTruncations::Trigger::kGetCapabilities)) {
-      Forward<&FileSystem::GetXattr, kHandleChange>(request, node, name, capacity);
-      return;
-    }
     IsGovernedByMode(name) ? Forward<&FileSystem::GetXattr, kRead>(request, node, name, capacity)
                            : Forward<&FileSystem::GetXattr, kInspection>(request, node, name, capacity);
   };

@@ -1,5 +1,4 @@
 // A file volume's audit trail: who removed, renamed or truncated a file, or changed its permissions (docs/audit.md).
-// It requires feature version 3.
 #pragma once
 
 #include <optional>
@@ -81,12 +80,12 @@ inline bool IsAudited(const Operation& operation) {
   return std::holds_alternative<RemoveEntry>(operation) || std::holds_alternative<RenameEntry>(operation);
 }
 
-// Returns `operation` with `user_id` as its `caller_id`, if it is audited and `feature_version` allows that field.
-inline Operation AddCaller(Operation operation, uint32_t user_id, FeatureVersion feature_version) {
+// Returns `operation` with `user_id` as its `caller_id`, if it is audited.
+inline Operation AddCaller(Operation operation, uint32_t user_id) {
   const auto set_caller = [&](auto& typed) {
     if constexpr (requires { typed.caller_id; }) typed.caller_id = user_id;
   };
-  if (feature_version >= kFeatureVersion3 && IsAudited(operation)) std::visit(set_caller, operation);
+  if (IsAudited(operation)) std::visit(set_caller, operation);
   return operation;
 }
 
