@@ -1,5 +1,8 @@
 # Members that return with an empty or an old disk (I15)
 
+This is the design of 0.4, whose witnesses are now called *observers*. It still applies to a group that has no witnesses yet.
+[Old disks](old-disks.md) replaces the observers in rules 3 and 4, and closes the window that is described below.
+
 ## Problem
 
 Raft assumes that a member remembers its votes and the entries that it acknowledged. A restored VM image, a disk that

@@ -53,3 +53,13 @@ def test_cell_recovers_without_a_meta_server_a_store_and_most_gateways(create_cl
     assert export_frame(cluster, "--gateway", "gateway-0") == b"first"
     path.write_bytes(b"second")
     assert export_frame(cluster, "--gateway", "gateway-0") == b"second"
+
+
+def test_gateway_with_a_frozen_disk_acknowledges_writes(create_networked_cluster):
+    names = [f"{role}-{index}" for role in ("meta", "store") for index in range(3)] + ["gateway-0"]
+    cluster = create_networked_cluster({name: int(name[-1]) for name in names}, 4, ["gateway-0"])
+    cluster.run("volume", "create", "files")
+    path = cluster.mount("files").path / "frame"
+    with cluster.disks["gateway-0"].freeze():
+        path.write_bytes(b"saved")
+    assert export_frame(cluster) == b"saved"

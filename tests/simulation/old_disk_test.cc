@@ -164,6 +164,32 @@ TEST_F(OldDiskTest, WitnessesFollowTheLossOfStoresWhileAMetaServerIsDown) {
   }
 }
 
+TEST_F(OldDiskTest, CommitDoesNotWaitForTheDiskOfAGateway) {
+  StartCluster({.gateway_count = 1});
+  SimulatedClient& client = MountVolume();
+  file_ = CreateWrittenFile(client, "frame");
+  GetHost("gateway-0").SetDiskStalled(true);
+  EXPECT_THAT(Run(client.WritePattern(file_, kRange, 2)), IsOk());
+}
+
+TEST_F(OldDiskTest, BeforeTheUpgradeAGatewayThatCannotFlushAcknowledgesNothing) {
+  StartCluster({.gateway_count = 1, .configure = UseFeatureVersion4});
+  SimulatedClient& client = MountVolume({.io_timeout = 5s});
+  file_ = CreateWrittenFile(client, "frame");
+  EXPECT_THAT(ListWitnesses(), testing::IsEmpty());
+  GetHost("gateway-0").SetDiskErrorProbability(1);
+  EXPECT_THAT(Run(client.WritePattern(file_, kRange, 2)), Not(IsOk()));
+  GetHost("gateway-0").SetDiskErrorProbability(0);
+  GetHost("gateway-0").SetDiskStalled(true);
+  EXPECT_THAT(Run(client.WritePattern(file_, kRange, 3)), Not(IsOk()));
+
+  GetHost("gateway-0").SetDiskStalled(false);
+  ASSERT_THAT(Run(cluster_->CallCatalog(UpgradeClusterRequest{kFeatureVersion5})), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return ListWitnesses().size() == 3; }));
+  GetHost("gateway-0").SetDiskStalled(true);
+  EXPECT_THAT(Run(client.WritePattern(file_, kRange, 4)), IsOk());
+}
+
 TEST_F(OldDiskTest, BeforeTheUpgradeHostsLeaveAGatewayThatCannotFlush) {
   StartCluster({.configure = UseFeatureVersion4});
   SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});

@@ -19,6 +19,7 @@
   the acknowledgement, to two alternating files, so that a torn write loses no earlier point. It costs one flush per batch:
   on one busy disk the median 4 KiB write took 8.3 to 9.4 ms instead of 6.9 to 7.2 ms. `BufferedWitnessTest` and
   `test_old_meta_disk_loses_no_write_after_a_power_loss_of_its_gateway` show it.
-- **Open:** After a flush of over 200 ms, or a failed one, the gateway acknowledges without it, because a gateway must serve on
-  a stalled disk. A power loss just then can still lose the point.
-  The expected failure is `test_old_meta_disk_loses_no_write_after_a_power_loss_of_a_gateway_whose_flushes_fail`.
+- **What those fixes left:** After a flush of over 200 ms, or a failed one, the gateway acknowledged without it. And with one meta
+  server and any one gateway down, the restart of another meta server stopped the cell.
+- **Final fix:** [Stores as witnesses](../../old-disks.md) replace all three, and their tests: see `test_old_disks.py` and `OldDiskTest`.
+  Until the upgrade, a gateway that cannot flush acknowledges nothing (`BeforeTheUpgradeAGatewayThatCannotFlushAcknowledgesNothing`).

@@ -10,4 +10,5 @@
   space was free. If the witness record cannot be overwritten either, as on a copy-on-write file system, a commit waits 200 ms.
 - **Test:** `BufferedWitnessTest.AcknowledgedPointsSurvivePowerLossOnAFullDisk`. The original case, on real processes, passed
   6 of 6 runs with the fix and 1 of 3 without it.
-- **Open:** The wait ends after 200 ms, because a gateway must serve on a failed or stalled disk. That is the remainder of KB3.
+- **Since:** The workers' files are gone. A gateway flushes only for a shard without [witnesses](../../old-disks.md), and then at once
+  into the node's record, which exists since its first heartbeat. That ends late11-1.
