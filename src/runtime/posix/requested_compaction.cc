@@ -157,16 +157,30 @@ void RequestedCompaction::RecordWrite(bool has_deletions) {
   if (has_deletions) state_->is_needed = state_->has_deletions_since_rewrite = true;
 }
 
-void RequestedCompaction::UnblockAfterLastRequest() {
+void RequestedCompaction::UnblockAfterLastRequest(rocksdb::DB& database) {
+  const auto unblock = [&] {
+    std::unique_lock lock(state_->block_mutex);
+    state_->SetCompactionsBlocked(false);
+    lock.unlock();
+    // After a failed exclusive compaction, only a flush would schedule the automatic ones, and it waits for them. This
+    // range has no table, so the call only schedules what is due.
+    const rocksdb::Slice empty_key;
+    std::ignore = database.SuggestCompactRange(database.DefaultColumnFamily(), &empty_key, &empty_key);
+  };
   is_unblocker_queued_ = false;
-  while (!is_cancelled_ && state_->IsRequested()) std::this_thread::sleep_for(kRequestPollInterval);
-  const std::lock_guard lock(state_->block_mutex);
-  state_->SetCompactionsBlocked(false);
+  while (!is_cancelled_ && state_->IsRequested()) {
+    std::this_thread::sleep_for(kRequestPollInterval);
+    // A requested compaction flushes, and so waits behind a stopped write.
+    uint64_t is_write_stopped = 0;
+    database.GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &is_write_stopped);
+    if (is_write_stopped != 0 && state_->is_running) unblock();
+  }
+  unblock();
 }
 
 rocksdb::Status RequestedCompaction::Request(rocksdb::DB& database) {
   state_->request_time = Clock::now();
-  if (!is_unblocker_queued_.exchange(true)) unblocker_.Submit([this] { UnblockAfterLastRequest(); });
+  if (!is_unblocker_queued_.exchange(true)) unblocker_.Submit([this, &database] { UnblockAfterLastRequest(database); });
   if (state_->is_running) return {};
   if (!result_.ok()) return std::exchange(result_, {});
   if (Clock::now() < next_start_time_ || !state_->is_needed.exchange(false)) return {};

@@ -36,7 +36,7 @@ class RequestedCompaction {
   rocksdb::Status Request(rocksdb::DB& database);
 
  private:
-  void UnblockAfterLastRequest();
+  void UnblockAfterLastRequest(rocksdb::DB& database);
   void RunCompaction(rocksdb::DB& database);
   void RewriteTables(rocksdb::DB& database);
   void MergeNewestTables(rocksdb::DB& database);

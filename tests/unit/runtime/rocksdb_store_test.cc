@@ -218,14 +218,25 @@ TEST_F(SmallDiskTest, WritesContinueWhenRequestsEndAfterAFailedCompaction) {
   const auto filler = *RunTask(disk().OpenFile("small/filler", Disk::OpenMode::kCreateIfMissing));
   const uint64_t filler_bytes = std::filesystem::space(GetPath("small")).available - kMiB;
   ASSERT_EQ(RunTask(filler->Write(0, Buffer::AllocateZeroed(filler_bytes), Durability::kSynced)), Status());
-  while (store->RequestCompaction().code != ErrorCode::kNoSpace) RunTask(runtime_->Sleep(10ms));
-  ASSERT_EQ(RunTask(filler->Truncate(0)), Status());
-
+  const auto wait_for_failed_compaction = [&] {
+    while (store->RequestCompaction().code != ErrorCode::kNoSpace) RunTask(runtime_->Sleep(10ms));
+  };
   // RocksDB stops writes at 44 tables in level 0.
-  for (int table_index = 0; table_index < 60; ++table_index) {
-    ASSERT_EQ(RunTask(RunWithTimeout(*runtime_, 60s, store->Write({{"key", std::to_string(table_index)}}))), Status());
-    ASSERT_EQ(RunTask(RunWithTimeout(*runtime_, 60s, store->Sync())), Status());
-  }
+  int table_count = 0;
+  const auto write_tables = [&]() -> Task<> {
+    while (table_count < 60) {
+      const bool is_written = (co_await store->Write({{"key", std::to_string(table_count)}})).ok();
+      if (is_written && (co_await store->Sync()).ok()) ++table_count;
+    }
+  };
+  wait_for_failed_compaction();
+  TaskGroup writer;
+  writer.Spawn(write_tables());
+  // This one is exclusive, and RocksDB schedules no automatic compaction after its failure.
+  wait_for_failed_compaction();
+  ASSERT_EQ(RunTask(filler->Truncate(0)), Status());
+  RunTask(JoinWithTimeout(*runtime_, writer, 30s));
+  EXPECT_EQ(table_count, 60);
 }
 
 TEST_F(SmallDiskTest, SyncIsDurableAfterRecoveryFromAFullDisk) {
