@@ -85,7 +85,7 @@ SAFEGUARDS = {
         Edit("src/client/read/view_reader.h", "floor_ = version;", "std::ignore = version;"),
     ],
     "release-floor": [
-        return_early("src/client/release/release_client.cc", "Task<> LoadFloor() {", "co_return"),
+        return_early("src/client/release/release_client.cc", "Task<Status> LoadFloor() {", "co_return {}"),
     ],
     "log-fsync": [
         Edit("src/runtime/log_appender.cc", "Durability::kSynced", "Durability::kBuffered"),

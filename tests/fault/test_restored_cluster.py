@@ -2,17 +2,14 @@
 
 import errno
 import os
-import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import nbd
 import pytest
 
 from harness import CommandError, run_rowan, wait_until
-from harness.cluster import remove_volatile_floors
 from recovery_support import back_up_cluster, restore_cluster
 
 
@@ -45,39 +42,25 @@ def back_up_running_cluster(cluster):
 
 
 def kill_nbd_server_after_a_write(cluster):
-    """Returns the server, whose last write the backup lacks, and the shared memory that has its floor."""
+    """Returns the server, whose last write the backup lacks."""
     cluster.run("volume", "create", "disk", "--block", "1M")
     server = cluster.serve_nbd("disk", "--io-timeout", 5)
     connection = nbd.NBD()
     connection.connect_uri(server.uri)
-    state_file = server.state_directory / "volume-disk"
-    initial_state = state_file.read_bytes()
     connection.pwrite(b"old", 0)
-    wait_until(lambda: state_file.read_bytes() != initial_state, "the floor has been saved")
-    memory_paths = re.findall(r"/dev/shm/rowan-floor\S+", Path(f"/proc/{server.get_pid()}/maps").read_text())
     back_up_running_cluster(cluster)
     connection.pwrite(b"new", 0)
     server.stop(signal.SIGKILL)
-    return server, [Path(path) for path in memory_paths]
+    return server
 
 
 def test_killed_nbd_server_refuses_a_backup_of_its_last_second(cluster):
-    server, memory_paths = kill_nbd_server_after_a_write(cluster)
+    server = kill_nbd_server_after_a_write(cluster)
     restore_cluster(cluster)
     assert refuses_restored_cluster(server)
     for path in server.state_directory.glob("volume-disk*"):
         path.unlink()
     assert not refuses_restored_cluster(server)
-    server.stop()
-    assert memory_paths and not any(path.exists() for path in memory_paths)
-
-
-def test_nbd_server_refuses_a_backup_of_the_last_second_before_a_reboot(cluster):
-    server, memory_paths = kill_nbd_server_after_a_write(cluster)
-    for path in memory_paths:
-        path.unlink()
-    restore_cluster(cluster)
-    assert refuses_restored_cluster(server)
 
 
 def test_server_certificate_of_an_unknown_name_is_refused(cluster):
@@ -191,14 +174,6 @@ def test_release_mount_refuses_restored_cluster_that_has_retired_its_floor(clust
     publish_version("three")
     later_client.start()
     assert (later_client.path / "current/assets/version").read_text() == "three"
-
-
-def test_shared_memory_of_a_killed_client_is_found_by_its_state_directory(cluster):
-    server, memory_paths = kill_nbd_server_after_a_write(cluster)
-    remove_volatile_floors(cluster.root / "client")
-    assert memory_paths and all(path.exists() for path in memory_paths)
-    remove_volatile_floors(server.state_directory)
-    assert not any(path.exists() for path in memory_paths)
 
 
 @pytest.mark.long_running

@@ -1,20 +1,15 @@
-"""A live mount whose state disk stalls or is slow."""
+"""A live mount whose state disk stalls, is slow or is full."""
 
-import mmap
 import os
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import Client
+from harness import Client, wait_until
 from harness.disk_image import DiskImage
 from mount_support import start_python
 
-FILE_SIZE = 8 << 20
-OFFSET = 6 << 20
-ROUND_COUNT = 10
 SLOW_FLUSH_SOURCE = """
 #include <unistd.h>
 int fdatasync(int descriptor) { usleep(DELAY_MICROSECONDS); return 0; }
@@ -33,44 +28,42 @@ def state_disk(cluster):
     disk.unmount()
 
 
-def mount_with_state_disk(cluster):
+def mount_with_state_disk(cluster, source="files"):
     path = cluster.root / "reader"
     path.mkdir()
-    client = Client(path, cluster.root / "disk/state", cluster.config, ["mount", "files", path], True)
+    client = Client(path, cluster.root / "disk/state", cluster.config, ["mount", source, path], True)
     cluster.clients.append(client)
     client.start()
     return path
 
 
-def test_mapping_with_a_dirty_page_follows_another_host_while_the_state_disk_stalls(cluster, state_disk):
-    cluster.run("volume", "create", "files")
-    writer = cluster.mount("files").path
-    (writer / "file").write_bytes(bytes(FILE_SIZE))
-    reader = mount_with_state_disk(cluster)
-    results = []
-    with (open(reader / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
-          open(writer / "file", "r+b", buffering=0) as output):
-        for value in range(1, ROUND_COUNT + 1):
-            mapping.flush()
-            time.sleep(1.5)  # The mount ceases to count the disk as stalled, and renews its watch.
-            os.fstat(file.fileno())
-            assert mapping[OFFSET] == value - 1
-            with state_disk.freeze():
-                mapping[0] = value
-                os.pwrite(output.fileno(), bytes([value]), OFFSET)
-                results.append(mapping[OFFSET] == value)
-    # An overloaded machine can exceed the 0.5 s of an update by itself. A wait for the disk exceeds it every time.
-    assert results.count(False) <= ROUND_COUNT // 5, results
-
-
-@pytest.mark.xfail(reason="connector-3: a live mount waits only 200 ms for the flush of its floor",
-                   raises=AssertionError, strict=False)
 def test_change_is_not_acknowledged_before_its_floor_is_flushed(cluster, state_disk):
     cluster.run("volume", "create", "files")
     root = mount_with_state_disk(cluster)
     (root / "first").mkdir()
-    with ThreadPoolExecutor(1) as executor, state_disk.freeze():
-        assert not wait([executor.submit((root / "second").mkdir)], timeout=1.5).done
+    with ThreadPoolExecutor(1) as executor:
+        with state_disk.freeze():
+            change = executor.submit((root / "second").mkdir)
+            assert not wait([change], timeout=3).done
+        change.result(60)
+
+
+def test_mount_of_all_volumes_attaches_a_volume_while_its_state_disk_is_full(cluster, request):
+    if os.geteuid() != 0:
+        pytest.skip("mounting a tmpfs needs root")
+    disk = cluster.root / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8M", "tmpfs", disk], check=True)
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", disk], check=True))
+    cluster.run("volume", "create", "files")
+    root = mount_with_state_disk(cluster, "--all")
+    reserve = disk / "state/reserve"
+    wait_until(lambda: reserve.exists() and reserve.stat().st_size > 0, "the reserve is allocated")
+    with (disk / "filler").open("wb", buffering=0) as filler, pytest.raises(OSError, match="No space"):
+        while True:
+            filler.write(bytes(1 << 20))
+    (root / "files/scene").write_text("saved")
+    assert (cluster.mount("files").path / "scene").read_text() == "saved"
 
 
 def mount_with_slow_flushes(cluster, delay_seconds, *options):
@@ -80,24 +73,6 @@ def mount_with_slow_flushes(cluster, delay_seconds, *options):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(cluster, "command_prefix", ["env", f"LD_PRELOAD={library}"])
         return cluster.mount("files", *options)
-
-
-@pytest.mark.xfail(reason="KB12: an update saves the dirty pages first, and each write waits for the state disk",
-                   raises=AssertionError, strict=False)
-def test_mapping_with_several_dirty_pages_follows_another_host_with_a_slow_state_disk(cluster):
-    cluster.run("volume", "create", "files")
-    writer = cluster.mount("files").path
-    (writer / "file").write_bytes(bytes(FILE_SIZE))
-    reader = mount_with_slow_flushes(cluster, 0.08).path  # A wait for two flushes stays below 200 ms.
-    with (open(reader / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
-          open(writer / "file", "r+b", buffering=0) as output):
-        for value in range(1, ROUND_COUNT + 1):
-            time.sleep(1.5)  # The mount gets its watch.
-            mapping[OFFSET]
-            for index in range(32):
-                mapping[2 * index * mmap.PAGESIZE] = value
-            os.pwrite(output.fileno(), bytes([value]), OFFSET)
-            assert mapping[OFFSET] == value
 
 
 def test_takeover_saves_buffered_writes_with_a_slow_state_disk(cluster):

@@ -5,15 +5,13 @@ import errno
 import fcntl
 import os
 import random
-import shutil
-import signal
 import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Client, stop_process, wait_until
+from harness import Client, wait_until
 from mount_support import MIB, expect_errno
 from release_support import freeze_disk
 
@@ -49,7 +47,8 @@ def test_release_mount_outlasts_its_state_disk(fuse, state_disk, create_cluster,
     root = cluster.root / "assets"
     root.mkdir()
     # Not one of `cluster.clients`, whose logs must be readable.
-    client = Client(root, state_disk / "state", cluster.config, ["release", "mount", "assets", root], is_mount=True)
+    client = Client(root, state_disk / "state", cluster.config,
+                    ["release", "mount", "assets", root, "--io-timeout", 10], is_mount=True)
     client.start()
     request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", root], check=True))
     pid = client.get_pid()
@@ -64,79 +63,18 @@ def test_release_mount_outlasts_its_state_disk(fuse, state_disk, create_cluster,
     with inject_fault(state_disk):
         (source / "new").write_bytes(contents["new"])
         cluster.run("release", "publish", "assets")
-        for name, content in contents.items():
-            assert (root / "current/assets" / name).read_bytes() == content
-        assert cluster.run("release", "exec", root, "--", "readlink", root / "current").stdout == "releases/2\n"
+        if inject_fault is fill_disk:
+            assert {name: (root / "current/assets" / name).read_bytes() for name in contents} == contents
+            assert cluster.run("release", "exec", root, "--", "readlink", root / "current").stdout == "releases/2\n"
+            assert floor_path.read_bytes() != old_floor
+        else:
+            with expect_errno(errno.EIO):
+                os.readlink(root / "current")
+        assert (root / "releases/1/assets/old").read_bytes() == contents["old"]
     os.kill(pid, 0)
-    if inject_fault is not fail_disk:
+    if inject_fault is freeze_disk:
         wait_until(lambda: floor_path.read_bytes() != old_floor, "the new floor is saved")
-
-
-def test_release_floor_outlasts_a_failed_state_disk(fuse, state_disk, create_cluster, request):
-    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
-    cluster.run("volume", "create", "assets")
-    cluster.run("release", "publish", "assets")
-    cluster.stop()
-    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory / "nodes", cluster.root / "backup"], check=True)
-    cluster.start()
-    root = cluster.root / "assets"
-    root.mkdir()
-    arguments = ["release", "mount", "assets", root, "--io-timeout", 5]
-    client = Client(root, state_disk / "state", cluster.config, arguments, is_mount=True)
-    client.start()
-    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", "--quiet", root]))
-    assert os.readlink(root / "current") == "releases/1"
-    pids = [client.get_pid(), client.find_supervisor_pid()]
-    saved_files = {path: path.read_bytes() for path in client.state_directory.glob("channel-assets*")}
-    with fail_disk(state_disk):
-        cluster.run("release", "publish", "assets")
-        assert os.readlink(root / "current") == "releases/2"
-    subprocess.run(["umount", root], check=True)
-    for pid in reversed(pids):
-        stop_process(pid, signal.SIGKILL)
-
-    # The disk returns with what it had before its failure.
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", state_disk], check=True)
-    request.addfinalizer(lambda: (client.stop(), subprocess.run(["umount", "--lazy", state_disk], check=True)))
-    client.state_directory.mkdir()
-    for path, content in saved_files.items():
-        path.write_bytes(content)
-    cluster.stop()
-    shutil.rmtree(cluster.directory / "nodes")
-    (cluster.root / "backup").rename(cluster.directory / "nodes")
-    cluster.start()
-    client.start()
-    with expect_errno(errno.EIO):
-        os.readlink(root / "current")
-
-    client.stop()
-    for path in saved_files:
-        path.unlink()
-    for _ in range(2):
-        client.start()
-        assert os.readlink(root / "current") == "releases/1"
-        client.stop()
-
-
-@pytest.mark.xfail(reason="KB19: `current` advances although no disk can save the floor, so a reboot forgets it",
-                   raises=AssertionError)
-def test_release_that_was_read_is_in_the_durable_floor(fuse, state_disk, create_cluster, monkeypatch, request):
-    monkeypatch.setenv("XDG_STATE_HOME", str(state_disk / "home"))
-    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
-    cluster.run("volume", "create", "assets")
-    cluster.run("release", "publish", "assets")
-    root = cluster.root / "assets"
-    root.mkdir()
-    arguments = ["release", "mount", "assets", root, "--io-timeout", 3]
-    client = Client(root, state_disk / "state", cluster.config, arguments, is_mount=True)
-    client.start()
-    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", root], check=True))
-    os.readlink(root / "current")
-    floor_path = client.state_directory / "channel-assets"
-    old_floor = floor_path.read_bytes()
-    with freeze_disk(state_disk), contextlib.suppress(OSError):
-        cluster.run("release", "publish", "assets")
-        assert os.readlink(root / "current") == "releases/1" or floor_path.read_bytes() != old_floor
+        wait_until(lambda: os.path.exists(root / "current/assets/new"), "`current` resolves again")
 
 
 def test_mount_logs_an_error_while_its_state_disk_is_frozen(fuse, state_disk, create_cluster, request):
@@ -155,6 +93,6 @@ def test_mount_logs_an_error_while_its_state_disk_is_frozen(fuse, state_disk, cr
         cluster.pause_node("gateway-0")
         assert executor.submit(os.stat, root / "absent").exception(30).errno == errno.EIO
         cluster.resume_node("gateway-0")
-        wait_until(lambda: executor.submit(os.mkdir, root / "directory").exception(30) is None
-                   or (root / "directory").exists(), "the mount works again")
+        wait_until(lambda: executor.submit(os.stat, root / "absent").exception(30).errno == errno.ENOENT,
+                   "the mount works again")
     wait_until(lambda: log_path.stat().st_size > log_bytes, "the queued lines are written")

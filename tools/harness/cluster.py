@@ -24,7 +24,7 @@ FLOOR_RECORD_BYTES = 16
 
 
 def remove_volatile_floors(directory: Path) -> None:
-    """Removes the shared memory that killed clients have left for state files below `directory`."""
+    """Removes the shared memory that killed clients of version 0.4 have left for state files below `directory`."""
     prefixes = tuple(os.fsencode(path) + b"/" for path in (directory, directory.resolve()))
     for path in Path("/dev/shm").glob("rowan-floor-*"):
         with contextlib.suppress(OSError):

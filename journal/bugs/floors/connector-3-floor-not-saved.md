@@ -13,3 +13,5 @@
   One page in `/dev/shm` for each volume, which a killed client leaves.
 - **Test:** `test_killed_nbd_server_keeps_its_floor`, `test_killed_nbd_server_refuses_a_backup_of_its_last_second`,
   `test_nbd_server_refuses_a_backup_of_the_last_second_before_a_reboot`.
+
+**Since 0.5** a host [fails closed](../../floors.md) instead. The fallbacks, their timeouts and their tests are gone.

@@ -9,3 +9,5 @@
   back them; a device mapper target on top of one is not detected.
 - **Cost:** A user whose default state root is not local has no fallback, so KB19 applies if the state disk fails.
 - **Test:** `tests/fault/test_home_directory.py`.
+
+**Since 0.5** a host [fails closed](../../floors.md) instead. The fallbacks, their timeouts and their tests are gone.

@@ -17,3 +17,5 @@
   `test_takeover_saves_buffered_writes_with_a_slow_state_disk` repeats that.
 - **Test:** `test_mapping_with_a_dirty_page_follows_another_host_while_the_state_disk_stalls`.
   `test_change_is_not_acknowledged_before_its_floor_is_flushed` is the expected failure for the cost.
+
+**Since 0.5** a host [fails closed](../../floors.md) instead. The fallbacks, their timeouts and their tests are gone.

@@ -12,3 +12,5 @@
   before a restore has the same disk, and sees the same cluster, as one that crashed at release 1. The second must serve
   release 1, so the first would have had to refuse release 2; but a failed state disk must fail no read.
   `test_release_that_was_read_is_in_the_durable_floor` is the expected failure.
+
+**Since 0.5** a host [fails closed](../../floors.md) instead. The fallbacks, their timeouts and their tests are gone.

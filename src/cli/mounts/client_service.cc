@@ -9,8 +9,9 @@
 #include "cli/common/output.h"
 #include "cli/common/pid_file.h"
 #include "cli/common/service.h"
+#include "cli/common/volume_reference.h"
 #include "cli/mounts/state_directory.h"
-#include "client/state/fallback_directory.h"
+#include "client/state/state_file.h"
 #include "fuse/supervisor/mount_supervisor.h"
 #include "fuse/supervisor/resource_limits.h"
 #include "fuse/supervisor/supervisor_link.h"
@@ -71,7 +72,6 @@ class ClientRunner {
     // A full disk must not end a mount that is in use.
     if (supervisor == nullptr || !supervisor->is_resuming()) ROWAN_RETURN_IF_ERROR(pid_file);
     ROWAN_ASSIGN_OR_RETURN(const auto connection, CreateConnection(config_, state_directory_, service_.target_path));
-    FallbackDirectory fallback_directory(*connection->runtime, state_directory_, GetFallbackDirectoryPath());
     ServerPoolOptions options{.kind = service_.server_kind,
                               .preferred_server = arguments_.preferred_server,
                               .allows_failover = !arguments_.refuses_failover,
@@ -79,14 +79,17 @@ class ClientRunner {
                               .uses_leases = !arguments_.refuses_leases,
                               .cache_bytes = arguments_.cache_size.bytes,
                               .hypervisor_clock = hypervisor_clock,
-                              .direct_path = {.is_enabled = !arguments_.refuses_direct_path},
-                              .fallback_directory = &fallback_directory};
+                              .direct_path = {.is_enabled = !arguments_.refuses_direct_path}};
     if (supervisor != nullptr) options.retained_memory = &supervisor->retained_memory();
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(std::move(options)));
     SetLogLevel(LogLevel::kInfo);
     if (hypervisor_clock) LogInfo("leases are also checked against the hypervisor's clock");
     if (!pid_file.ok()) LogWarning("{}", pid_file.status());
     if (!arguments_.refuses_polling) connection->runtime->EnablePolling();
+    TaskGroup reservation;
+    if (service_.source_name == kAllVolumesSource && !state_directory_.empty()) {
+      reservation.Spawn(ReserveStateSpace(connection->runtime->disk()));
+    }
     return connection->runtime->Run(run(*connection->runtime, *pool));
   }
 

@@ -68,11 +68,6 @@ Result<std::string> GetDefaultStateDirectory(ClusterId cluster_id, const std::st
                      ComputeChecksum(CanonicalizeTargetPath(target_path)));
 }
 
-std::string GetFallbackDirectoryPath() {
-  const Result<std::string> root = GetStateRoot();
-  return root.ok() ? *root + "/floors" : "";
-}
-
 Result<std::string> CreateDetachedDirectory(const std::string& state_directory) {
   const std::string directory = fmt::format("{}/{}{}", state_directory, kDetachedPrefix, getpid());
   ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(directory, 0700));

@@ -14,8 +14,6 @@ inline constexpr char kSessionFilePrefix[] = "volume-";
 // Resolves only the parent, because the absolute `path` may be a mount whose process has died.
 std::string CanonicalizeTargetPath(const std::string& path);
 Result<std::string> GetDefaultStateDirectory(ClusterId cluster_id, const std::string& target_path);
-// For a FallbackDirectory. Empty if the user has no default state directory.
-std::string GetFallbackDirectoryPath();
 
 // For a mount that has left its mount point but is still in use. Moves its session id to a new subdirectory, which it
 // returns, so that the next mount can have `state_directory` without closing this one's session. The floors stay.

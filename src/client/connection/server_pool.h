@@ -17,8 +17,6 @@
 
 namespace rowan {
 
-class FallbackDirectory;
-
 struct ServerPoolOptions {
   NodeKind kind = NodeKind::kGateway;
   // From the configuration; the pool learns the others from them.
@@ -40,8 +38,6 @@ struct ServerPoolOptions {
   // If set, a lease also ends when its duration has passed on this clock.
   HypervisorClock hypervisor_clock;
   DirectPathOptions direct_path;
-  // If set, floors also have copies outside the state directory.
-  FallbackDirectory* fallback_directory = nullptr;
 };
 
 class ServerPool {

@@ -55,7 +55,7 @@ ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory, std::string c
       file_(runtime, kStatePath, {memory, RecordKind::kPins}) {}
 
 Task<> ProcessPins::Load() {
-  const auto saved_pins = co_await file_.Load<std::vector<SavedPin>>();
+  const auto saved_pins = co_await file_.LoadOrDefault<std::vector<SavedPin>>();
   for (const SavedPin& pin : saved_pins) {
     // The job then has a tag and no pin, and so gets ESTALE.
     if (!pin.channel_key.empty() && pin.channel_key != channel_key_) continue;
@@ -90,7 +90,7 @@ Task<> ProcessPins::SavePins() {
   for (const auto& [id, pin] : pins_) {
     saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release, channel_key_});
   }
-  co_await file_.Save(saved_pins);
+  co_await file_.SaveBestEffort(saved_pins);
 }
 
 std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {

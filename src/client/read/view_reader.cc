@@ -242,7 +242,7 @@ Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) 
     if (response.ok() && error.ok()) {
       // Another host's write waits for a watch's renewal only as long as a lease lasts, and a flush may take longer.
       if (NeedsFloorSave(response->version) && !std::holds_alternative<WatchInodeQuery>(request.query.query)) {
-        co_await SaveFloor();
+        ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
       }
       const auto* page = response->answer.ok() ? std::get_if<DirectoryPage>(&*response->answer) : nullptr;
       if (listing != nullptr && page != nullptr && page->resume_cookie > listing->after_cookie) {
@@ -315,7 +315,7 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
     }
     if (error.ok()) {
       transfer.Finish(response->data.size());
-      if (NeedsFloorSave(response->version)) co_await SaveFloor();
+      if (NeedsFloorSave(response->version)) ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
       co_return response;
     }
     if (!co_await attempts.PrepareRetry(error)) co_return error;

@@ -38,7 +38,7 @@ class ReadBarrier {
   virtual Task<Status> WaitForResolution() = 0;
   // An answer is returned only once a crash of this host would leave a floor of at least its version (I7).
   virtual bool IsFloorSaved(Version version) const = 0;
-  virtual Task<> SaveFloor() = 0;
+  virtual Task<Status> SaveFloor() = 0;
 };
 
 class ViewReader {
@@ -114,14 +114,11 @@ class ViewReader {
   void RaiseFloor(Version version) {
     if (view_.snapshot || version <= floor_) return;
     floor_ = version;
-    if (floor_copy_ != nullptr) floor_copy_->store(version.value(), std::memory_order_relaxed);
     floor_raised_.NotifyAll();
   }
-  // Call SaveFloor before returning an answer at `version` for which this is true.
+  // If this is true, an answer at `version` may be returned only after SaveFloor has succeeded.
   bool NeedsFloorSave(Version version) const { return barrier_ != nullptr && !barrier_->IsFloorSaved(version); }
-  Task<> SaveFloor() { return barrier_->SaveFloor(); }
-  // `copy` gets every later floor before any answer at that version is returned. It may be null.
-  void SetFloorCopy(std::atomic<uint64_t>* copy) { floor_copy_ = copy; }
+  Task<Status> SaveFloor() { return barrier_->SaveFloor(); }
   WaitQueue& floor_raised() { return floor_raised_; }
   OwnCommits& own_commits() { return own_commits_; }
 
@@ -145,7 +142,6 @@ class ViewReader {
   ServerPool& pool_;
   View view_;
   Version floor_;
-  std::atomic<uint64_t>* floor_copy_ = nullptr;
   WaitQueue floor_raised_;
   OwnCommits own_commits_;
   ReadBarrier* barrier_ = nullptr;

@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "client/read/client_leases.h"
-#include "client/state/fallback_directory.h"
 #include "client/state/state_file.h"
 #include "rpc/schema/release_history.h"
 #include "rpc/schema/site.h"
@@ -41,14 +40,6 @@ struct FloorRecord {
   static constexpr size_t kBaseFieldCount = 1;
   std::map<FloorKey, ReleaseIdentity> identities;  // From feature version 4 on.
 };
-
-void MergeFloors(const FloorRecord& source, FloorRecord& target) {
-  for (const auto& [key, floor] : source.floors) target.floors[key] = std::max(target.floors[key], floor);
-  for (const auto& [key, identity] : source.identities) {
-    ReleaseIdentity& merged = target.identities[key];
-    if (std::tie(identity.is_lost, identity.number) > std::tie(merged.is_lost, merged.number)) merged = identity;
-  }
-}
 
 std::optional<WallTime> FindCreationTime(const ChannelState& state, ReleaseNumber number) {
   const size_t index = std::ranges::find(state.active_releases, number) - state.active_releases.begin();
@@ -85,7 +76,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   }
 
   Task<Status> Start() {
-    co_await LoadFloor();
+    ROWAN_CO_RETURN_IF_ERROR(co_await LoadFloor());
     if (const auto inherited_session = session_record_.Inherit<SessionId>()) {
       // The first report waits for the lister, because it would otherwise give up the predecessor's releases.
       session_ = *inherited_session;
@@ -93,7 +84,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
       co_return {};
     }
     session_record_.Store(session_);
-    co_await floor_file_.Save(record_);  // Reserves its disk space.
+    ROWAN_CO_RETURN_IF_ERROR(co_await SaveRecord());  // Reserves its disk space.
     const Status status = co_await SendReport(/*is_closing=*/false);
     if (!status.ok()) co_return MakeError(status.code, "cannot read channel {:?}: {}", options_.channel, status);
     if (!state_.current) co_return MakeNoReleaseError();
@@ -194,29 +185,26 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     if (observer_ && state_.current) observer_(std::max(floor_, state_.current), ListKnownReleases());
   }
 
-  Task<> LoadFloor() {
-    record_ = co_await floor_file_.Load<FloorRecord>();
-    if (FallbackDirectory* const fallback = pool_.options().fallback_directory) {
-      if (record_.floors.empty()) {
-        co_await fallback->Discard(options_.state_path);
-      } else {
-        MergeFloors(fallback->Load<FloorRecord>(options_.state_path), record_);
-      }
-    }
+  Task<Status> LoadFloor() {
+    ROWAN_CO_ASSIGN_OR_RETURN(record_, co_await floor_file_.Load<FloorRecord>());
     floor_ = record_.floors[floor_key_];
+    co_return {};
   }
 
-  Task<> RaiseFloor(ReleaseNumber number) {
-    if (number <= floor_) co_return;
+  Task<Status> SaveRecord() { return floor_file_.Save(record_, pool_.options().io_timeout); }
+
+  Task<Status> RaiseFloor(ReleaseNumber number) {
+    if (number <= floor_) co_return {};
     record_.floors[floor_key_] = std::max(record_.floors[floor_key_], number);
     const std::optional<WallTime> creation_time = FindCreationTime(state_, number);
     if (creation_time) {
       ReleaseIdentity& identity = record_.identities[floor_key_];
       if (!identity.is_lost && number > identity.number) identity = {number, *creation_time};
     }
-    co_await floor_file_.Save(record_);
+    ROWAN_CO_RETURN_IF_ERROR(co_await SaveRecord());
     floor_ = std::max(floor_, number);
     NotifyObserver();
+    co_return {};
   }
 
   // A restored cluster reaches the floor again, but with other releases. The refusal is saved, because the catalog
@@ -228,7 +216,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     if (!identity.is_lost) {
       if (!IsNumberReused(state, identity)) co_return {};
       identity.is_lost = true;
-      co_await floor_file_.Save(record_);
+      std::ignore = co_await SaveRecord();
     }
     co_return MakeError(ErrorCode::kIoError,
                         "the cluster was restored from a backup that lacks this host's floor, release {}; to accept "
@@ -264,7 +252,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   Task<Result<std::vector<Result<ReleaseNumber>>>> RunResolution(size_t caller_count) {
     ROWAN_CO_ASSIGN_OR_RETURN(const ReleaseNumber current, co_await ReadChannel(/*requires_staged_release=*/true));
     if (!current) co_return MakeNoReleaseError();
-    co_await RaiseFloor(current);
+    ROWAN_CO_RETURN_IF_ERROR(co_await RaiseFloor(current));
     // An overlapping round may have raised the floor further.
     co_return std::vector<Result<ReleaseNumber>>(caller_count, floor_);
   }
@@ -320,10 +308,8 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
 
   FloorRecord record_;
   ReleaseNumber floor_;  // Saved in `floor_file_`.
-  StateFile floor_file_{pool_.runtime(),
-                        options_.state_path,
-                        {pool_.options().retained_memory, RecordKind::kReleaseFloor},
-                        pool_.options().fallback_directory};
+  StateFile floor_file_{
+      pool_.runtime(), options_.state_path, {pool_.options().retained_memory, RecordKind::kReleaseFloor}};
 
   ClientLeases leases_{pool_, VolumeId()};
   // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.

@@ -157,8 +157,14 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   // Only the gateway that granted the leases can take them back.
   const size_t spread_bytes = request.lease_return.keys.empty() ? options.spread_bytes : 0;
   const auto pending_result = reader_.own_commits().BeginMutation(reader_.floor());
-  result = co_await MutateWithRetries(request, spread_bytes, options,
-                                      /*is_outcome_unknown=*/resumed.has_value());
+  // Until the floor is saved, `result` stays unknown for a caller that is cancelled.
+  Result<MutationResult> reply =
+      co_await MutateWithRetries(request, spread_bytes, options, /*is_outcome_unknown=*/resumed.has_value());
+  if (reply.ok() && reader_.NeedsFloorSave(reply->version)) {
+    const Status status = co_await reader_.SaveFloor();
+    if (!status.ok()) reply = MakeError(ErrorCode::kOutcomeUnknown, "the change is not acknowledged: {}", status);
+  }
+  result = std::move(reply);
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   if (result.ok() && CreatesVersion(request.mutation.operation)) reader_.own_commits().RecordVersion(result->version);
   // The condition that has failed may be one that only the predecessor had set.
@@ -191,7 +197,6 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
   for (const uint64_t sequence : mutation.abandoned_sequences) state_.abandoned_sequences.erase(sequence);
   if (!mutation.abandoned_creations.empty()) record_.Store(state_);
   reader_.RaiseFloor(result.version);
-  if (reader_.NeedsFloorSave(result.version)) co_await reader_.SaveFloor();
   co_return result;
 }
 

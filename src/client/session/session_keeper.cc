@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "client/read/lease_expiry.h"
-#include "client/state/fallback_directory.h"
 #include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/session_limits.h"
 
@@ -18,9 +17,6 @@ constexpr Duration kMaxGrantDelay = kMinSessionTimeout / 2;
 constexpr size_t kMaxConcurrentReclaimCount = 64;
 // For the floors that no answer waits for.
 constexpr Duration kMinFloorSaveInterval = 1s;
-// A mount's update of the kernel's pages waits for their reads and writes, and delays another host's write by only 0.5
-// s.
-constexpr Duration kMaxFileFloorWait = 200ms;
 constexpr Duration kRootSquashCheckInterval = 5s;
 
 struct SavedState {
@@ -29,6 +25,15 @@ struct SavedState {
   SessionId session;
   Version floor;
 };
+
+Task<Result<SavedState>> LoadNewestState(StateFile& file, VolumeId volume) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<SavedState> copies, co_await file.LoadCopies<SavedState>());
+  SavedState newest;
+  for (const SavedState& copy : copies) {
+    if (copy.volume == volume && (!newest.volume || copy.floor > newest.floor)) newest = copy;
+  }
+  co_return newest;
+}
 
 }  // namespace
 
@@ -43,50 +48,16 @@ SessionKeeper::SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientO
   if (!reader_.view().snapshot) reader_.SetBarrier(this);
 }
 
-SessionKeeper::~SessionKeeper() {
-  reader_.SetBarrier(nullptr);
-  reader_.SetFloorCopy(nullptr);
-}
-
-FallbackDirectory* SessionKeeper::FindFallbackDirectory() const {
-  return options_.state_path.empty() || reader_.view().snapshot ? nullptr : pool_.options().fallback_directory;
-}
-
-// An empty state directory accepts a restored cluster, so the copies count only beside a saved state.
-Task<> SessionKeeper::LoadFloorCopies(bool has_saved_state) {
-  FallbackDirectory* const fallback = FindFallbackDirectory();
-  if (fallback == nullptr) co_return;
-  const std::string key = fallback->GetKey(options_.state_path);
-  if (!has_saved_state) {
-    VolatileFloor::Discard(key);
-    co_return co_await fallback->Discard(options_.state_path);
-  }
-  reader_.RaiseFloor(VolatileFloor::Load(key, volume_.id));
-  if (const auto saved = fallback->Load<SavedState>(options_.state_path); saved.volume == volume_.id) {
-    reader_.RaiseFloor(saved.floor);
-  }
-}
-
-void SessionKeeper::CreateVolatileFloor() {
-  const FallbackDirectory* const fallback = FindFallbackDirectory();
-  if (fallback == nullptr) return;
-  auto created =
-      VolatileFloor::Create(fallback->GetKey(options_.state_path), fallback->GetAbsoluteStatePath(options_.state_path),
-                            volume_.id, reader_.floor());
-  if (!created.ok()) return LogWarning("the floor has no copy in shared memory: {}", created.status());
-  volatile_floor_ = *std::move(created);
-  reader_.SetFloorCopy(&volatile_floor_->value());
-}
+SessionKeeper::~SessionKeeper() { reader_.SetBarrier(nullptr); }
 
 Task<Status> SessionKeeper::Start() {
-  SavedState saved = options_.state_path.empty() ? SavedState() : co_await state_file_.Load<SavedState>();
-  if (saved.volume != volume_.id) saved = {};
-  reader_.RaiseFloor(saved.floor);
+  SavedState saved;
   if (!options_.state_path.empty()) {
+    ROWAN_CO_ASSIGN_OR_RETURN(saved, co_await LoadNewestState(state_file_, volume_.id));
+    reader_.RaiseFloor(saved.floor);
     StateFile detached_file(pool_.runtime(), options_.state_path + kDetachedFloorSuffix);
-    const auto detached = co_await detached_file.Load<SavedState>();
-    if (detached.volume == volume_.id) reader_.RaiseFloor(detached.floor);
-    co_await LoadFloorCopies(saved.volume == volume_.id || detached.volume == volume_.id);
+    ROWAN_CO_ASSIGN_OR_RETURN(const SavedState detached, co_await LoadNewestState(detached_file, volume_.id));
+    reader_.RaiseFloor(detached.floor);
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
   StartTasks(/*is_resumed=*/false);
@@ -94,7 +65,6 @@ Task<Status> SessionKeeper::Start() {
 }
 
 void SessionKeeper::StartTasks(bool is_resumed) {
-  CreateVolatileFloor();
   tasks_.Spawn(RunRenewals(is_resumed));
   tasks_.Spawn(RunFloorSaver());
   if (!volume_.is_block && !reader_.view().snapshot) tasks_.Spawn(WatchRootSquash());
@@ -124,9 +94,6 @@ void SessionKeeper::Resume(RetainedRecord record) {
   auto state = record.Load<RetainedState>();
   record_ = std::move(record);
   reader_.RaiseFloor(state.floor);
-  if (const FallbackDirectory* const fallback = FindFallbackDirectory()) {
-    reader_.RaiseFloor(VolatileFloor::Load(fallback->GetKey(options_.state_path), volume_.id));
-  }
   expired_sessions_ = std::move(state.expired_sessions);
   first_opening_version_ = state.first_opening_version;
   inodes_with_lost_locks_ = std::move(state.inodes_with_lost_locks);
@@ -182,36 +149,17 @@ Task<> SessionKeeper::RunFloorSaver() {
     while (reader_.floor() == floor) co_await reader_.floor_raised().Wait();
     floor = reader_.floor();
     RetainState();
-    if (!IsFloorSaved(floor)) co_await SaveFloor();
+    if (!IsFloorSaved(floor)) std::ignore = co_await SaveFloor();
   }
 }
 
-// The oldest unfinished write sets the deadline, so that successive answers do not each wait for one stall. The copy in
-// shared memory has the floor meanwhile.
-Task<> SessionKeeper::SaveFloor() {
-  if (volume_.is_block || volatile_floor_ == nullptr) co_return co_await WriteFloor();
+Task<Status> SessionKeeper::SaveFloor() {
   const Version floor = reader_.floor();
-  const TimePoint start_time = pool_.runtime().Now();
-  tasks_.Spawn(WriteFloorAndNotify(start_time));
-  while (saved_floor_ < floor) {
-    const TimePoint oldest_time =
-        floor_write_times_.empty() ? start_time : std::min(start_time, *floor_write_times_.begin());
-    if (!co_await WaitUntil(pool_.runtime(), floor_written_, oldest_time + kMaxFileFloorWait)) break;
-  }
-}
-
-Task<> SessionKeeper::WriteFloorAndNotify(TimePoint start_time) {
-  const absl::Cleanup remove_time = [this, entry = floor_write_times_.insert(start_time)] {
-    floor_write_times_.erase(entry);
-  };
-  co_await WriteFloor();
-  floor_written_.NotifyAll();
-}
-
-Task<> SessionKeeper::WriteFloor() {
-  const Version floor = reader_.floor();
-  co_await state_file_.SaveFirstCopy(SavedState{volume_.id, saved_session_, floor});
+  RetainState();  // A successor does not read the file.
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await state_file_.SaveOneCopy(SavedState{volume_.id, saved_session_, floor}, pool_.options().io_timeout));
   saved_floor_ = std::max(saved_floor_, floor);
+  co_return {};
 }
 
 Task<Result<MutationResult>> SessionKeeper::Commit(Operation operation, BufferList data, MutationOptions options) {
@@ -303,8 +251,8 @@ Task<Status> SessionKeeper::Close() {
   if (session == nullptr) co_return {};
   const Result<MutationResult> result =
       co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, session->Mutate(CloseSession{}));
-  co_await SaveState(session->id());
-  if (volatile_floor_ && state_file_.is_durable()) volatile_floor_->Remove();
+  // Every answer's floor has been saved before.
+  std::ignore = co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, SaveState(session->id()));
   co_return result.code() == ErrorCode::kSessionExpired ? Status{} : result.status();
 }
 
@@ -402,7 +350,7 @@ Task<Status> SessionKeeper::OpenNewSession(SessionId predecessor) {
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened, co_await SendOpenSession(predecessor));
   if (expired_sessions_.empty()) first_opening_version_ = opened.version;
   // Saved before its first use, so that a successor can close every session that has mutations in flight.
-  co_await SaveState(opened.session);
+  ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
   auto successor = std::make_shared<Session>(pool_, reader_, journal_, retained_memory(), opened.session);
   ROWAN_CO_RETURN_IF_ERROR(co_await ReclaimLocks(*successor, predecessor));
   if (const Version snapshot = reader_.view().snapshot) {
@@ -415,12 +363,14 @@ Task<Status> SessionKeeper::OpenNewSession(SessionId predecessor) {
   co_return {};
 }
 
-Task<> SessionKeeper::SaveState(SessionId session) {
-  if (options_.state_path.empty()) co_return;
+Task<Status> SessionKeeper::SaveState(SessionId session) {
+  if (options_.state_path.empty()) co_return {};
   const Version floor = reader_.floor();
   saved_session_ = session;
-  co_await state_file_.Save(SavedState{volume_.id, session, floor});
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await state_file_.Save(SavedState{volume_.id, session, floor}, pool_.options().io_timeout));
   saved_floor_ = std::max(saved_floor_, floor);
+  co_return {};
 }
 
 void SessionKeeper::RetainState() {

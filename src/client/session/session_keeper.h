@@ -4,7 +4,6 @@
 
 #include "client/session/session.h"
 #include "client/state/state_file.h"
-#include "client/state/volatile_floor.h"
 #include "client/volume_client.h"
 
 namespace rowan {
@@ -62,14 +61,8 @@ class SessionKeeper final : private ReadBarrier {
   bool IsFloorSaved(Version version) const override {
     return version <= saved_floor_ || session_ == nullptr || options_.state_path.empty();
   }
-  Task<> SaveFloor() override;
-  Task<> WriteFloorAndNotify(TimePoint start_time);
-  Task<> WriteFloor();
+  Task<Status> SaveFloor() override;
   Task<> ResolveMutations(std::shared_ptr<Session> session, Future<Status> result);
-  // Null if the floor has no copies outside the state directory.
-  FallbackDirectory* FindFallbackDirectory() const;
-  Task<> LoadFloorCopies(bool has_saved_state);
-  void CreateVolatileFloor();
   Task<> RunFloorSaver();
   Task<Result<MutationResult>> CommitLock(Session& session, SetLock operation, MutationOptions options);
   std::vector<InodeId> ListLockedInodes() const;
@@ -78,7 +71,7 @@ class SessionKeeper final : private ReadBarrier {
   Task<Status> ReplaceSession(SessionId expired_session);
   Task<Result<MutationResult>> SendOpenSession(SessionId predecessor);
   Task<Status> OpenNewSession(SessionId predecessor);
-  Task<> SaveState(SessionId session);
+  Task<Status> SaveState(SessionId session);
   void RetainState();
   Task<> RunRenewals(bool is_resumed);
   void StartTasks(bool is_resumed);
@@ -88,13 +81,9 @@ class SessionKeeper final : private ReadBarrier {
   ViewReader& reader_;
   const VolumeClientOptions options_;
   VolumeInfo volume_;
-  StateFile state_file_{pool_.runtime(), options_.state_path, {}, FindFallbackDirectory()};
-  // What `state_file_` has, unless its disk fails or stalls. The session may be one that `session_` does not have yet.
-  SessionId saved_session_;
-  Version saved_floor_;
-  std::multiset<TimePoint> floor_write_times_;  // The start of each unfinished WriteFloorAndNotify.
-  WaitQueue floor_written_;
-  std::unique_ptr<VolatileFloor> volatile_floor_;
+  StateFile state_file_{pool_.runtime(), options_.state_path};
+  SessionId saved_session_;  // For `state_file_`. It may be one that `session_` does not have yet.
+  Version saved_floor_;      // Durable in `state_file_`.
   RetainedRecord record_{retained_memory(), RecordKind::kVolumeClient};
   MutationJournal journal_;
   // Null after Close. Mutations in flight keep an expired session's object alive.

@@ -1,67 +1,124 @@
 #include "client/state/state_file.h"
 
 #include "base/log.h"
-#include "client/state/fallback_directory.h"
 #include "runtime/record_file.h"
 
 namespace rowan {
 namespace {
 
-constexpr Duration kMaxSaveDelay = 2s;
-constexpr Duration kRetryInterval = 5s;
+constexpr Duration kBestEffortTimeout = 2s;
+constexpr Duration kMaxErrorDuration = 2s;
+constexpr Duration kRetryInterval = 250ms;
+constexpr char kReservePath[] = "reserve";
+// Both copies of 128 values, in blocks of 4 KiB.
+constexpr size_t kReserveBytes = kMiB;
 
 }  // namespace
 
-Task<std::optional<std::string>> StateFile::LoadBytes() {
-  if (auto inherited = record_.Inherit<std::string>()) co_return inherited;
+Task<> ReserveStateSpace(Disk& disk) {
+  const auto file = co_await disk.OpenFile(kReservePath, Disk::OpenMode::kCreateIfMissing);
+  Status status = file.status();
+  if (file.ok() && (*file)->GetSize() < kReserveBytes) {
+    status = co_await (*file)->Write(0, Buffer::AllocateZeroed(kReserveBytes), Durability::kSynced);
+  }
+  if (!status.ok()) LogWarning("cannot reserve space in the state directory: {}", status);
+}
+
+Task<Result<std::vector<std::string>>> StateFile::LoadBytes() {
+  std::vector<std::string> copies;
+  if (const auto inherited = record_.Inherit<std::string>()) co_return std::vector(1, *inherited);
   for (const std::string& path : {path_, GetBackupPath()}) {
     Result<std::string> bytes = co_await LoadRecordBytes(runtime_.disk(), path);
-    if (bytes.ok()) co_return *std::move(bytes);
+    // Without a backup, the first Save has not completed.
     if (bytes.code() == ErrorCode::kNotFound) break;
-    LogWarning("ignoring the client state in {:?}: {}", path, bytes.status());
+    if (bytes.ok()) {
+      copies.push_back(*std::move(bytes));
+    } else if (bytes.code() == ErrorCode::kCorrupt && (path == path_ || !copies.empty())) {
+      LogWarning("ignoring one copy of the client state: {}", bytes.status());
+    } else {
+      co_return MakeError(ErrorCode::kIoError,
+                          "cannot read the floor in {:?} of the state directory: {}; repair that disk, or give up the "
+                          "floor by using an empty state directory",
+                          path_, bytes.status());
+    }
   }
-  co_return std::nullopt;
+  co_return copies;
 }
 
-Task<> StateFile::SaveBytes(std::string bytes, bool needs_backup) {
-  if (needs_backup || bytes != newest_bytes_) {
+uint64_t StateFile::SubmitBytes(std::string bytes, bool needs_both_copies) {
+  if (newest_sequence_ == 0 || bytes != newest_bytes_) {
     newest_bytes_ = std::move(bytes);
-    record_.Store(newest_bytes_);
     ++newest_sequence_;
-    if (writer_.size() == 0) writer_.Spawn(RunWriter());
   }
-  const uint64_t sequence = newest_sequence_;
-  const auto is_saved = [&] { return (needs_backup ? durable_sequence_ : first_copy_sequence_) >= sequence; };
-  const TimePoint deadline = runtime_.Now() + kMaxSaveDelay;
-  while (!is_saved() && !is_disk_failing_) {
-    if (!co_await WaitUntil(runtime_, write_ended_, deadline)) is_disk_failing_ = !is_saved();
+  if (needs_both_copies) required_both_copies_sequence_ = newest_sequence_;
+  if (writer_.size() == 0) {
+    write_start_time_ = runtime_.Now();
+    writer_.Spawn(RunWriter());
   }
-  if (!is_saved() && fallback_ != nullptr) co_await fallback_->SaveBytes(path_, newest_bytes_);
+  return newest_sequence_;
 }
 
-Task<Status> StateFile::WriteCopy(std::string path, std::string bytes) {
+Task<Status> StateFile::WaitForSequence(uint64_t sequence, const uint64_t& copy_sequence, Duration timeout) {
+  while (copy_sequence < sequence) {
+    const Duration limit = write_error_.ok() ? timeout : kMaxErrorDuration;
+    if (limit == Duration::zero()) {
+      co_await write_ended_.Wait();
+    } else if (runtime_.Now() - write_start_time_ < limit) {
+      co_await WaitUntil(runtime_, write_ended_, write_start_time_ + limit);
+    } else {
+      co_return MakeError(ErrorCode::kIoError, "cannot save the floor in {:?} of the state directory: {}", path_,
+                          write_error_.ok() ? "the disk is stalled" : write_error_.ToString());
+    }
+  }
+  co_return {};
+}
+
+Task<> StateFile::SaveBytesBestEffort(std::string bytes) {
+  const uint64_t sequence = SubmitBytes(std::move(bytes), /*needs_both_copies=*/true);
+  RetainBytes(sequence, newest_bytes_);
+  std::ignore = co_await WaitForSequence(sequence, both_copies_sequence_, kBestEffortTimeout);
+}
+
+void StateFile::RetainBytes(uint64_t sequence, const std::string& bytes) {
+  if (sequence <= retained_sequence_) return;
+  retained_sequence_ = sequence;
+  record_.Store(bytes);
+}
+
+Task<Status> StateFile::TryWriteCopy(const std::string& path, const std::string& bytes) {
   ROWAN_CO_ASSIGN_OR_RETURN(const auto file, co_await runtime_.disk().OpenFile(path, Disk::OpenMode::kCreateIfMissing));
-  co_return co_await OverwriteRecordBytes(*file, std::move(bytes));
+  co_return co_await OverwriteRecordBytes(*file, bytes);
+}
+
+// The other copy is not touched until this one is whole.
+Task<> StateFile::WriteNextCopy(const std::string& bytes) {
+  const std::string path = std::exchange(is_backup_next_, !is_backup_next_) ? GetBackupPath() : path_;
+  write_start_time_ = runtime_.Now();
+  while (true) {
+    const Status status = co_await TryWriteCopy(path, bytes);
+    if (!status.ok() && write_error_.ok()) LogWarning("cannot save the client state in {:?}: {}", path, status);
+    write_error_ = status;
+    if (status.ok()) co_return;
+    write_ended_.NotifyAll();
+    if (status.code == ErrorCode::kNoSpace) std::ignore = co_await runtime_.disk().Remove(kReservePath);
+    co_await runtime_.Sleep(kRetryInterval);
+  }
 }
 
 Task<> StateFile::RunWriter() {
-  while (durable_sequence_ < newest_sequence_) {
+  while (one_copy_sequence_ < newest_sequence_ || both_copies_sequence_ < required_both_copies_sequence_) {
     const uint64_t sequence = newest_sequence_;
+    const bool needs_both_copies = both_copies_sequence_ < required_both_copies_sequence_;
     const std::string bytes = newest_bytes_;
-    Status status = co_await WriteCopy(path_, bytes);
-    if (status.ok()) {
-      first_copy_sequence_ = sequence;
-      write_ended_.NotifyAll();
-      status = co_await WriteCopy(GetBackupPath(), bytes);
-    }
-    const bool was_disk_failing = std::exchange(is_disk_failing_, !status.ok());
+    co_await WriteNextCopy(bytes);
+    // A successor takes the retained value for durable.
+    RetainBytes(sequence, bytes);
+    one_copy_sequence_ = sequence;
     write_ended_.NotifyAll();
-    if (status.ok()) {
-      durable_sequence_ = sequence;
-    } else {
-      if (!was_disk_failing) LogWarning("cannot save the client state in {:?}: {}", path_, status);
-      co_await runtime_.Sleep(kRetryInterval);
-    }
+    if (!needs_both_copies) continue;
+    co_await WriteNextCopy(bytes);
+    both_copies_sequence_ = sequence;
+    write_ended_.NotifyAll();
   }
 }
 

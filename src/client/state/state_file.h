@@ -1,11 +1,11 @@
 // A small value that a client keeps for its next run: a version floor, a session id, pins.
 //
-// Fresh reads make such a value redundant, so a full, failed or stalled disk never fails the client. The value has two
-// copies that are overwritten in turn. Once both exist, saving needs no new space, and a crash damages at most one.
+// The value has two copies that are overwritten in turn. Once both exist, saving needs no new space, and a crash
+// damages at most one. A failed write is repeated in the background until it succeeds.
 #pragma once
 
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "client/state/retained_memory.h"
 #include "runtime/synchronization.h"
@@ -17,52 +17,82 @@ inline constexpr char kBackupSuffix[] = ".backup";
 // has a '+'.
 inline constexpr char kDetachedFloorSuffix[] = "+detached";
 
-class FallbackDirectory;
+// For a client that creates state files long after its start: allocates a file that they remove if the disk is full.
+Task<> ReserveStateSpace(Disk& disk);
 
 class StateFile {
  public:
-  // While the disk fails or stalls, values go to `fallback` too, if it is set. Load does not read it.
   // `path` is on `runtime.disk()`. `record` has a third copy, with which a successor does not depend on the disk.
-  StateFile(Runtime& runtime, std::string path, RetainedRecord record = {}, FallbackDirectory* fallback = nullptr)
-      : runtime_(runtime), path_(std::move(path)), record_(std::move(record)), fallback_(fallback) {}
+  StateFile(Runtime& runtime, std::string path, RetainedRecord record = {})
+      : runtime_(runtime), path_(std::move(path)), record_(std::move(record)) {}
 
-  // The last saved value, or T() if there is none or it is unreadable.
+  // The value of each intact copy, none if nothing has been saved, and an error if that is unreadable.
   template <typename T>
-  Task<T> Load() {
-    const std::optional<std::string> bytes = co_await LoadBytes();
-    Result<T> value = bytes ? Decode<T>(*bytes) : T();
+  Task<Result<std::vector<T>>> LoadCopies() {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<std::string> copies, co_await LoadBytes());
+    std::vector<T> values;
+    for (const std::string& bytes : copies) {
+      ROWAN_CO_ASSIGN_OR_RETURN(values.emplace_back(), Decode<T>(bytes));
+    }
+    co_return values;
+  }
+  // The value of the last Save, or T(). Not for a file that SaveOneCopy writes.
+  template <typename T>
+  Task<Result<T>> Load() {
+    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<T> values, co_await LoadCopies<T>());
+    co_return values.empty() ? T() : std::move(values.front());
+  }
+
+  // Succeeds once `value` or a later one is durable in both copies. Returns kIoError if writes have failed for 2 s, or
+  // one has taken `timeout`, which is unlimited if zero. Later calls then fail at once, until a write succeeds.
+  template <typename T>
+  Task<Status> Save(const T& value, Duration timeout) {
+    return WaitForSequence(SubmitBytes(EncodeToString(value), /*needs_both_copies=*/true), both_copies_sequence_,
+                           timeout);
+  }
+  // As Save, with one flush, of the older copy. The reader must tell the newer one by its value.
+  template <typename T>
+  Task<Status> SaveOneCopy(const T& value, Duration timeout) {
+    return WaitForSequence(SubmitBytes(EncodeToString(value), /*needs_both_copies=*/false), one_copy_sequence_,
+                           timeout);
+  }
+
+  // These two are for a value that no promise depends on after a reboot. They take a bounded time, and never fail.
+  template <typename T>
+  Task<T> LoadOrDefault() {
+    Result<T> value = co_await Load<T>();
     co_return value.ok() ? *std::move(value) : T();
   }
-
-  // Completes when `value` or a later one is durable. If the disk fails or stalls, it completes within a bounded time,
-  // and the write is repeated in the background.
   template <typename T>
-  Task<> Save(const T& value) {
-    return SaveBytes(EncodeToString(value), /*needs_backup=*/true);
+  Task<> SaveBestEffort(const T& value) {
+    return SaveBytesBestEffort(EncodeToString(value));
   }
-  // As Save, but completes after the first flush, from which on Load returns `value`. Equal values share one write.
-  template <typename T>
-  Task<> SaveFirstCopy(const T& value) {
-    return SaveBytes(EncodeToString(value), /*needs_backup=*/false);
-  }
-  bool is_durable() const { return durable_sequence_ == newest_sequence_; }
 
  private:
   std::string GetBackupPath() const { return path_ + kBackupSuffix; }
-  Task<std::optional<std::string>> LoadBytes();
-  Task<> SaveBytes(std::string bytes, bool needs_backup);
-  Task<Status> WriteCopy(std::string path, std::string bytes);
+  Task<Result<std::vector<std::string>>> LoadBytes();
+  // Returns the sequence of the write. Equal values share one.
+  uint64_t SubmitBytes(std::string bytes, bool needs_both_copies);
+  Task<Status> WaitForSequence(uint64_t sequence, const uint64_t& copy_sequence, Duration timeout);
+  Task<> SaveBytesBestEffort(std::string bytes);
+  void RetainBytes(uint64_t sequence, const std::string& bytes);
+  Task<Status> TryWriteCopy(const std::string& path, const std::string& bytes);
+  Task<> WriteNextCopy(const std::string& bytes);
   Task<> RunWriter();
 
   Runtime& runtime_;
   const std::string path_;
   RetainedRecord record_;
-  FallbackDirectory* const fallback_;
   std::string newest_bytes_;
   uint64_t newest_sequence_ = 0;
-  uint64_t first_copy_sequence_ = 0;
-  uint64_t durable_sequence_ = 0;  // Of both copies.
-  bool is_disk_failing_ = false;
+  uint64_t retained_sequence_ = 0;
+  uint64_t one_copy_sequence_ = 0;
+  uint64_t both_copies_sequence_ = 0;
+  uint64_t required_both_copies_sequence_ = 0;
+  bool is_backup_next_ = false;
+  // The first attempt's start and the last attempt's error, of the copy that is being written.
+  TimePoint write_start_time_;
+  Status write_error_;
   WaitQueue write_ended_;
   TaskGroup writer_;
 };

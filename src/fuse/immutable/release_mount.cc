@@ -14,14 +14,14 @@ constexpr char kVerifiedCachePath[] = "verified-cache";
 // Fails for a takeover, because the kernel's pages and names may be wrong too.
 Task<Status> RemoveUnverifiedCache(Runtime& runtime, const SupervisorLink& supervisor, ReleaseMountOptions& options) {
   StateFile is_verified(runtime, kVerifiedCachePath);
-  if (co_await is_verified.Load<bool>()) co_return {};
+  if (co_await is_verified.LoadOrDefault<bool>()) co_return {};
   if (supervisor.is_taking_over()) {
     co_return MakeError(ErrorCode::kNotSupported,
                         "the earlier version that serves {:?} has not verified its caches; unmount it first",
                         options.mount_point);
   }
   if ((co_await DiskCache::Remove(runtime)).ok()) {
-    co_await is_verified.Save(true);
+    co_await is_verified.SaveBestEffort(true);
   } else {
     options.disk_cache.capacity_bytes = 0;
   }

@@ -6,6 +6,7 @@
 #include "rpc/rpc_server.h"
 #include "rpc/schema/release_history.h"
 #include "rpc/schema/site.h"
+#include "runtime/disk.h"
 #include "simulator/simulator.h"
 
 namespace rowan {
@@ -126,17 +127,41 @@ TEST_F(ReleaseClientTest, ReleaseIsNotReturnedUntilASlowDiskHasSavedItsFloor) {
   EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
 }
 
-TEST_F(ReleaseClientTest, FloorHoldsWhileTheDiskFailsAndIsSavedAfterwards) {
-  SetCurrent(7);
+TEST_F(ReleaseClientTest, FailedDiskRefusesOnlyAReleaseAboveTheSavedFloor) {
+  SetCurrent(6);
   ASSERT_TRUE(RestartClient().ok());
+  EXPECT_EQ(*Resolve(), ReleaseNumber(6));
   host_.SetDiskErrorProbability(1);
+  EXPECT_EQ(*Resolve(), ReleaseNumber(6));
+  SetCurrent(7);
+  EXPECT_EQ(Resolve().code(), ErrorCode::kIoError);
+  host_.SetDiskErrorProbability(0);
+  simulator_.RunFor(1s);
   EXPECT_EQ(*Resolve(), ReleaseNumber(7));
   SetCurrent(6);
-  EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
-  host_.SetDiskErrorProbability(0);
-  simulator_.RunFor(10s);
   ASSERT_TRUE(RestartClient().ok());
   EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ReleaseClientTest, StalledDiskReturnsNoNewRelease) {
+  SetCurrent(7);
+  ASSERT_TRUE(RestartClient().ok());
+  host_.SetDiskStalled(true);
+  EXPECT_FALSE(Resolve().ok());
+  host_.SetDiskStalled(false);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(*Resolve(), ReleaseNumber(7));
+}
+
+TEST_F(ReleaseClientTest, UnreadableFloorIsNotTakenForNone) {
+  SetCurrent(7);
+  ASSERT_TRUE(RestartClient().ok());
+  EXPECT_EQ(*Resolve(), ReleaseNumber(7));
+  for (const char* path : {"floor", "floor.backup"}) {
+    const auto file = *simulator_.Run(host_.runtime().disk().OpenFile(path, Disk::OpenMode::kExisting));
+    ASSERT_TRUE(simulator_.Run(file->Write(0, Buffer::Copy("damage"), Durability::kSynced)).ok());
+  }
+  EXPECT_EQ(RestartClient().code, ErrorCode::kIoError);
 }
 
 TEST_F(ReleaseClientTest, ResolutionsShareARoundOnlyIfItBeganAfterThem) {

@@ -1,0 +1,39 @@
+# A floor that cannot be saved
+
+**Problem.** A host's floor is what lets it refuse a cluster that was restored from an older backup. In 0.4 a failing state disk never
+failed a client, so an answer could be above every durable floor (KB19, connector-3). Each fix had added one more home for the floor: two
+files, the supervisor's memory, POSIX shared memory and a second directory. They caused three bugs of their own (fence5-1, fence8-1, and
+objects left in `/dev/shm`), and the promise still had two exceptions.
+
+| Option | Result |
+|---|---|
+| More fallbacks | Any set of disks can fail together, and a timeout after which the host answers anyway is itself the gap. |
+| Flush in the background, and detect a restore by a cluster epoch | No flush per answer, but it misses a block-level rollback of the last second. |
+| Fail closed | Chosen. A host with a dead state disk stops at its saved floor. It is one of a thousand, and its jobs run elsewhere. |
+
+**The rule** is in `StateFile`: a save succeeds only after the flush. It fails after 2 s of errors, or after a stall of `--io-timeout`,
+and later saves then fail at once until the background write succeeds. `VolatileFloor`, `FallbackDirectory` and `IsLocalPath` are gone.
+
+**What the rule needed besides.**
+
+- A mutation has committed before its floor is saved, so its failure is `kOutcomeUnknown`. The save is outside the retry loop, which
+  would have blamed the gateway for the local disk.
+- The supervisor's copy of a release floor was stored before the flush, and a successor took it for durable. It is now stored after.
+- The shared memory also gave a successor the exact floor of a volume. The supervisor's copy, which was up to 1 s old, is now stored with each save.
+- An unreadable floor was logged and taken for none. It now stops the start. Only a damaged first copy without a backup, which a crash
+  during the very first save leaves, counts as none.
+- After a failed write of the backup, the retry began with the first copy, and so could tear the only current one. It now repeats the copy that failed.
+- `mount --all` creates a volume's files at its first use, when the disk may be full. It keeps a reserve of 1 MiB for that. Another
+  program can take the freed space first; the volume then gives EIO.
+
+**Cost.** A live volume's version rises with any host's change, so a dead state disk soon fails all uncached calls on a busy volume. A
+stalled one delays the write of a mapping's dirty pages, which the limit of 200 ms used to hide.
+
+**One flush per save.** With both copies written for every save, a takeover of 300 buffered files on a disk with flushes of 1 s exceeded its
+test's 60 s. A volume's floor now overwrites only the older copy, and the reader takes the higher floor, so the record needs no sequence.
+Opening and closing a session write both, so 0.4, which reads only the first, finds the floor after an unmount. A new process begins with the
+first copy, whichever is older: if a crash tears exactly that write, of less than one sector, the floor is that of the save before.
+
+**Not done.** Waiting only for the last change of what an answer shows needs a field in every reply.
+
+**Tests.** `VolumeFloorTest`, `ReleaseClientTest`, `test_mount_state_disk.py` and `test_release_state_disk.py`.
