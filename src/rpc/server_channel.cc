@@ -65,8 +65,10 @@ Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(cons
     ++*registered.error_count;
     return MakeError(ErrorCode::kPermissionDenied, "the role of {:?} does not permit {}", peer.name, method.name);
   }
-  // The error is retryable, because the node may have been added since the last heartbeat.
-  if (peer.role == Role::kServer && runtime.Now() < peers_expiry_time && !peers->node_names.contains(peer.name)) {
+  // An outdated directory exempts only what a new node needs to elect a catalog, which then updates the directory. The
+  // error is retryable, because the node may have been added since the last heartbeat.
+  if (peer.role == Role::kServer && !peers->node_names.empty() && !peers->node_names.contains(peer.name) &&
+      (method.kind != MethodKind::kDiscovery || runtime.Now() < peers_expiry_time)) {
     ++*registered.error_count;
     return MakeError(ErrorCode::kUnavailable, "{:?} is not a node of this cluster", peer.name);
   }

@@ -58,11 +58,11 @@ def test_takeover_adopts_the_root_squash_of_the_grant(shots_cluster, admin_root)
         assert get_errno((client.path / "private").read_text) == expected_errno
 
 
-def test_running_mount_adopts_a_new_root_squash(shots_cluster, admin_root):
+def test_running_mount_has_adopted_a_root_squash_when_the_grant_returns(shots_cluster, admin_root):
     client = shots_cluster.mount("shots", config=issue_grant(shots_cluster))
     assert (client.path / "private").read_text() == "old"
     set_grant(shots_cluster, "--write", "--root-squash")
-    wait_until(lambda: get_errno((client.path / "private").read_text) == errno.EACCES, "root is squashed", 30)
+    assert get_errno((client.path / "private").read_text) == errno.EACCES
     client.kill_server()
     assert get_errno((client.path / "private").read_text) == errno.EACCES
 
@@ -98,13 +98,6 @@ def test_new_root_squash_applies_to_a_snapshot_of_an_idle_volume(shots_cluster, 
         assert get_errno(lambda: os.close(os.open("private", os.O_RDONLY, dir_fd=descriptor))) == errno.EACCES
     finally:
         os.close(descriptor)
-
-
-@pytest.mark.xfail(reason="KB32: a mount asks for its grant only every 5 s", raises=AssertionError, strict=False)
-def test_servers_confine_root_of_an_earlier_mount_to_nobody(shots_cluster, admin_root):
-    root = shots_cluster.mount("shots", "--no-leases", config=issue_grant(shots_cluster)).path
-    set_grant(shots_cluster, "--write", "--root-squash")
-    assert get_errno((root / "private").read_text) == errno.EACCES
 
 
 def test_mount_needs_a_renewed_certificate_after_the_expiry(shots_cluster):

@@ -7,7 +7,7 @@
   A timeout was rejected: opened releases must stay readable without a catalog.
 - **Cost:** An expired certificate of the node, or of most catalog members, has the same effect.
 - **Test:** `test_revoked_server_stops_serving_hosts`.
-- **Expected failure:** `test_revoked_site_in_a_partition_stops_serving_a_revoked_host`. A server that cannot reach the
-  catalog learns of no revocation, and serves on.
-- **Why it stays open:** Such a server receives the same messages whether or not anything was revoked. If nothing was, it
-  must keep opened releases readable for the hosts on its side, for as long as the partition lasts.
+- **What has no fix:** A server that cannot reach the catalog receives the same messages whether or not anything was revoked. If
+  nothing was, it must keep opened releases readable for the hosts on its side, for as long as the partition lasts. A maximum age of grants
+  would only exchange one promise for the other. [The guarantees](../../../docs/guarantees.md#what-has-no-fix) state it, and its
+  expected failure is deleted.

@@ -14,5 +14,9 @@ refusing it deadlocks a cell whose leader is lost just after a member's replacem
 **Test.** `tests/unit/rpc/peer_directory_test.cc`, and `test_server_certificate_of_an_unknown_name_is_refused`, with the
 certificate of a node that a restored catalog lacks.
 
-**What remains.** Without contact, the request of a new member and that of a stranger look the same to its receiver.
-`test_server_certificate_of_an_unknown_name_is_refused_without_the_catalog` is the expected failure.
+**Second fix.** The deadlock needs only the methods of `MethodKind::kDiscovery`, so without contact a server now refuses all others.
+A node that was added just before the catalog failed is then refused until the catalog is back. A node id in the certificate would not
+help: the receiver still cannot know whether the catalog has that id. The test is
+`test_server_certificate_of_an_unknown_name_is_refused_without_the_catalog`.
+
+**What has no fix.** Without contact, the vote of a new member and that of a stranger look the same to their receiver.

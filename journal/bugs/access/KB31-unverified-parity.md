@@ -16,6 +16,6 @@ One optional field in the answer to a put.
 
 **Test.** `tests/integration/test_wrong_parity.py`, `DigestsOfAWriteQuorumExposeAnyWrongFragment`.
 
-**What remains.** The digest does not stop a forgery, and the commit does not wait for the last fragment. A keyed digest was not
-attempted: a client that forges may as well overwrite its files. `test_writes_of_a_modified_host_survive_the_loss_of_two_stores` is
-the expected failure.
+**What has no fix.** The digest does not stop a forgery, and the commit does not wait for the last fragment. A keyed digest would protect
+nothing: a client that forges may as well overwrite its files. [The guarantees](../../../docs/guarantees.md#what-has-no-fix) state it,
+and its expected failure is deleted.

@@ -9,5 +9,8 @@ squash root once the grant says so. Only a takeover lifts a [confirmed](old-gran
 
 **Cost.** One request per 5 s for each mounted file volume that is not squashed.
 
-**Test.** `test_running_mount_adopts_a_new_root_squash`. `test_servers_confine_root_of_an_earlier_mount_to_nobody` is the expected
-failure for the first 5 s.
+**Second fix.** `access grant` waits for that interval and a margin of 2 s. It skips the wait only if no covered volume has a session, and
+the client had no unsquashed grant for one, so that the commands of a promotion stay fast. The previous grant alone would not do: a mount
+outlives a revocation. An acknowledgement by each mount would need a registry of mounts, and hosts of 0.4 would send none.
+
+**Test.** `test_running_mount_has_adopted_a_root_squash_when_the_grant_returns`.

@@ -7,6 +7,7 @@
 #include "admin/admin_client.h"
 #include "catalog/state/names.h"
 #include "cli/access/authority.h"
+#include "cli/access/squash_adoption.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cluster/grant_rules.h"
@@ -215,6 +216,7 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
     is_absent = volume.code() == ErrorCode::kNotFound;
   }
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetGrantRequest{admin->CreateRequestId(), grant}));
+  WaitForSquashAdoption(*admin, grant);
   PrintResult(options, ConvertToJson(grant),
               fmt::format("Granted {} access ({}) to {} {}{}.{}", grant.client_name, DescribeRights(grant),
                           GetScopeName(grant.scope), grant.target_name, is_absent ? ", which does not exist yet" : "",

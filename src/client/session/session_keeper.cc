@@ -17,7 +17,6 @@ constexpr Duration kMaxGrantDelay = kMinSessionTimeout / 2;
 constexpr size_t kMaxConcurrentReclaimCount = 64;
 // For the floors that no answer waits for.
 constexpr Duration kMinFloorSaveInterval = 1s;
-constexpr Duration kRootSquashCheckInterval = 5s;
 
 struct SavedState {
   using Format = StoredRecordFormat;

@@ -13,4 +13,7 @@ inline constexpr size_t kMaxUnfinishedResults = 16384;
 // The lowest `meta.session_timeout`. Clients renew their sessions about every 5 s.
 inline constexpr Duration kMinSessionTimeout = 10s;
 
+// How often a live mount asks whether its grant squashes root.
+inline constexpr Duration kRootSquashCheckInterval = 5s;
+
 }  // namespace rowan
