@@ -46,3 +46,18 @@ attempt to hold, and the leader omits the deferred mutations from the log entry.
 Limits that remain: writers that overlap and each keep a file open for more than 32 s still prevent a publish. A session with a
 deferred mutation can commit only 16,384 others until the next pause. A deferred first write sends its payload again with each
 retry, up to ten times a second.
+
+### Idle files
+
+An editor's swap file failed every publish, and first made it delay all other saves for 20 s. Nothing tells such a file from a frame that a
+renderer keeps open and idle for 20 s, and overlapping writers of that kind need the long drain.
+
+| Option | Why not, or why |
+|---|---|
+| Fail at once if a file is idle | It fails the publishes beside those renderers. |
+| Judge by the file's age | The swap file may be a second old. |
+| Wait without a drain until the idle files end, within the same timeout | Writers of 20 s need up to 20 s for the wait and 20 s for the drain. |
+| The same, and then begin a new attempt with a new timeout | Chosen. Saves wait for one drain of 2 s. The new attempt also renews the phase in which a job may begin a second file. |
+
+The first version looked only at the first drain. It missed a file on a `--write-back` mount, whose buffered bytes arrive during that drain.
+The cost is that a publish can take twice its `--file-timeout`, and that a swap file which changes during the wait gets the long drain again.

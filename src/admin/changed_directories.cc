@@ -33,6 +33,7 @@ Task<Result<bool>> AddAncestors(ViewReader& reader, volume::Inode inode, std::se
 // A change of a directory's entries, or of a file's data, changes its inode too. So the other records add nothing.
 Task<Result<std::optional<std::set<InodeId>>>> FindChangedDirectories(AdminClient& admin, ServerPool& pool,
                                                                       View old_view, View new_view) {
+  if (admin.IsClient()) co_return std::optional<std::set<InodeId>>();
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo info,
                             co_await admin.CallGroup(kCatalogGroup, LookUpVolumeRequest{.volume = new_view.volume}));
   ViewReader reader(pool, new_view);

@@ -188,6 +188,7 @@ void RegisterDelegationHandlers(NodeContext context) {
   RegisterHandler<CancelPublishRequest>(context);
   RegisterHandler<GetPublishStatusRequest>(context);
   RegisterHandler<ListChannelsRequest>(context);
+  RegisterHandler<SetReleaseHoldRequest>(context);
   RegisterMirrorHandlers<LookUpVolumeRequest, CreateVolumeRequest, GetBackupStatusRequest, ReadMirrorPageRequest,
                          UpdateMirrorRequest, CreateSnapshotRequest, DeleteSnapshotRequest, ListUserQuotasRequest,
                          GetMirroredSettingsRequest>(context);

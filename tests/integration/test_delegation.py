@@ -109,6 +109,33 @@ def test_snapshot_grant_covers_one_volume_and_only_own_snapshots(cluster, run_pi
     assert any('audit: "pipeline" requested: CreateSnapshot' in line for line in lines)
 
 
+def test_publisher_holds_compares_and_inspects_what_it_may_publish(cluster, run_pipeline):
+    add_grant(cluster, "--volume", "assets", "--write", "--snapshot")
+    add_grant(cluster, "--channel", "assets", "--publish")
+    cluster.run("release", "publish", "secret")
+    cluster.run("snapshot", "create", "secret", "monday")
+    run_pipeline("release", "publish", "assets")
+    run_pipeline("snapshot", "create", "assets", "monday")
+    run_pipeline("import", cluster.config, "assets:settings")
+    run_pipeline("release", "publish", "assets")
+    expected_changes = [{"change": "added", "path": "assets/settings"}]
+    assert run_pipeline("release", "diff", "assets", "1", "2") == expected_changes
+    assert run_pipeline("snapshot", "diff", "assets", "monday") == expected_changes
+    assert run_pipeline("volume", "unfinished", "assets") == []
+    cluster.run("release", "hold", "assets", 1, "legal")
+    for name in ("first-job", "second-job"):
+        run_pipeline("release", "hold", "assets", "1", name)
+    run_pipeline("release", "hold", "assets", "1", "first-job", "--remove")
+    assert_refused(run_pipeline, {"release hold assets 1 legal --remove": "does not belong to client",
+                                  "release hold assets 1 legal": "does not belong to client",
+                                  "release hold secret 1": "no publish grant",
+                                  "release diff secret 1 1": "no publish grant",
+                                  "snapshot diff secret monday": "no read grant",
+                                  "volume unfinished secret": "no read grant",
+                                  "volume unfinished assets --accept settings": "administrator's configuration"})
+    assert run_pipeline("release", "list", "assets")[0]["holds"] == ["legal", "second-job"]
+
+
 def test_issued_certificates_are_listed_with_their_state(cluster):
     serials = [cluster.run_json("access", "issue", "render.1", cluster.root / "host", "--validity", validity)["serial"]
                for validity in ("1s", "1d", "2d")]

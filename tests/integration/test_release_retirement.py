@@ -132,3 +132,27 @@ def test_block_volume_is_readable_also_after_restart(channel, tmp_path):
     with open(client.path / "releases/1/disk", "rb") as file:
         client.kill_server()
         assert file.read() == CONTENT
+
+
+@requires_root
+def test_host_counts_for_a_retiring_release_that_only_its_overlay_keeps(channel):
+    (channel.source / "texture").write_bytes(CONTENT)
+    channel.publish("one")
+    root = channel.mount().path
+    empty, merged = channel.cluster.root / "empty", channel.cluster.root / "merged"
+    for directory in (empty, merged):
+        directory.mkdir()
+
+    def count_hosts():
+        return [entry["host_count"] for entry in channel.cluster.run_json("release", "list", "assets")]
+
+    run("mount", "-t", "overlay", "-o", f"lowerdir={empty}:{root}/current/assets", "overlay", merged)
+    try:
+        channel.publish("two")
+        wait_until(lambda: count_hosts()[0] == 0, "the mount has searched its processes", 30)
+        channel.cluster.run("release", "retain", "assets", 1)
+        wait_until(lambda: count_hosts()[0] == 1, "the host counts", 30)
+        assert (merged / "texture").read_bytes() == CONTENT
+    finally:
+        run("umount", merged)
+    channel.wait_until_retired(1)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from harness import wait_until
 from mount_support import run, start_python
+from release_support import repeat_in_threads
 
 PRELUDE = """import ctypes, mmap, os, signal, sys, threading, time
 descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
@@ -69,7 +70,10 @@ os.write(descriptor, b'half'); os.kill(os.getpid(), signal.SIGTERM); time.sleep(
 
 
 def start_long_drain(cluster):
-    """Returns a publisher whose last drain has begun, which lasts for 21 s. The one before it has lasted for 4 s."""
+    """Returns a publisher whose last drain has begun, which lasts for 21 s. The one before it has lasted for 4 s.
+
+    The caller has the file `frame` open for writing.
+    """
     path = cluster.mount("assets").path / "probe"
 
     def measure_truncation():
@@ -77,9 +81,14 @@ def start_long_drain(cluster):
         path.write_text("probe")
         return time.monotonic() - start_time
 
+    # A publish would wait for an idle file without a drain.
+    def touch_frame():
+        os.utime(path.with_name("frame"))
+
     path.write_text("probe")
     time.sleep(2)  # In the first 2 s of a catalog's leader, the first drain is as long as the second.
     publisher = cluster.spawn("release", "publish", "assets")
-    wait_until(lambda: measure_truncation() > 3, "the second drain has ended")
+    with repeat_in_threads(touch_frame):
+        wait_until(lambda: measure_truncation() > 3, "the second drain has ended")
     time.sleep(1.5)  # The pause.
     return publisher

@@ -28,6 +28,12 @@ class CutTest : public ScenarioTest {
   static Task<Result<MutationResult>> AppendByte(SimulatedClient& client, InodeId file) {
     return client.volume().WriteBuffered({.inode = file, .is_append = true}, Buffer::Copy("x"));
   }
+  Task<Status> AppendBytes(SimulatedClient& client, InodeId file) {
+    for (; !is_stopping_; co_await client.runtime().Sleep(500ms)) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await AppendByte(client, file));
+    }
+    co_return Status();
+  }
   // Writes the second byte, and closes the file.
   static Task<Status> FinishFile(SimulatedClient& client, InodeId file) {
     ROWAN_CO_RETURN_IF_ERROR(co_await AppendByte(client, file));
@@ -312,6 +318,27 @@ TEST_F(CutTest, DrainPausesForAProgramThatNeedsASecondFile) {
   EXPECT_THAT(Run(publish.Get()), IsOk());
 }
 
+TEST_F(CutTest, IdleOpenFileDelaysOtherFilesOnlyForOneDrain) {
+  cluster_->RunFor(5s);  // A new leader of the catalog extends the first drain.
+  for (const bool uses_write_back : {false, true}) {
+    SimulatedClient& editor = MountVolume({.uses_write_back = uses_write_back});
+    SimulatedClient& artist = MountVolume();
+    const InodeId swap_file = *Run(BeginFile(editor, "swap"));
+    const auto publish = StartPublish();
+    // The buffered write arrives during the first drain, so the file is idle only in the second.
+    cluster_->RunFor(uses_write_back ? 8s : 3s);
+    const uint64_t deferral_count = cluster_->GetMetric("shard_drain_deferrals_total");
+    for (size_t index = 0; !publish.is_set(); ++index, cluster_->RunFor(500ms)) {
+      const InodeId scene = *Run(BeginFile(artist, fmt::format("scene-{}-{}", uses_write_back, index)));
+      ASSERT_THAT(Run(FinishFile(artist, scene)), IsOk());
+    }
+    EXPECT_EQ(cluster_->GetMetric("shard_drain_deferrals_total"), deferral_count) << uses_write_back;
+    EXPECT_THAT(Run(publish.Get()).status().message, testing::HasSubstr("swap"));
+    ASSERT_THAT(Run(FinishFile(editor, swap_file)), IsOk());
+    ASSERT_THAT(Run(editor.volume().Mutate(RemoveEntry{kRootInode, "swap"})), IsOk());
+  }
+}
+
 TEST_F(CutTest, ImportAndRenameOfAnOpenFileContinueDuringADrain) {
   SimulatedClient& importer = MountVolume();
   SimulatedClient& writer = MountVolume();
@@ -328,7 +355,8 @@ TEST_F(CutTest, ImportAndRenameOfAnOpenFileContinueDuringADrain) {
 
 TEST_F(CutTest, DrainContinuesAfterALeaderFailsAndEndsWithItsPublish) {
   SimulatedClient& client = MountVolume();
-  ASSERT_THAT(Run(BeginFile(client, "log")), IsOk());
+  // A publish would wait for an idle file without a drain.
+  const Future<Status> logger = Start(AppendBytes(client, *Run(BeginFile(client, "log"))));
   const auto publish = StartPublish(/*file_timeout=*/1h);
   cluster_->RunFor(150s);
   // The attempt now lasts 128 s, but the shard interrupts it.

@@ -15,6 +15,7 @@ constexpr Duration kMinBusyTimeout = 500ms;
 // A program may need a second file to finish its first, so a drain pauses. Each lasts twice as long as the previous.
 constexpr Duration kFirstDrainDuration = 2s;
 constexpr Duration kAbandonedFileSearchInterval = 1s;
+constexpr Duration kIdleFileCheckInterval = 200ms;
 constexpr int kMaxHoldTimeoutFactor = 4;
 constexpr const char* kUnfinishedFileAdvice =
     "; `rowan volume unfinished VOLUME` lists such files: rewrite, remove or --accept each, or repeat the import";
@@ -33,6 +34,13 @@ bool IsLastDrain(TimePoint now, Duration drain_duration, TimePoint deadline) {
 TimePoint GetPauseTime(TimePoint now, Duration drain_duration, TimePoint deadline) {
   const TimePoint pause_time = now + drain_duration;
   return IsLastDrain(now, drain_duration, deadline) ? std::max(pause_time, deadline - kDrainPause) : pause_time;
+}
+
+// Removes those of `files` that have been closed or changed. An error removes none.
+Task<> RemoveActiveFiles(SnapshotCut& cut, std::set<SnapshotCut::OpenFile>& files) {
+  if (files.empty()) co_return;
+  const Result<std::set<SnapshotCut::OpenFile>> current = co_await cut.ListOpenFiles();
+  if (current.ok()) std::erase_if(files, [&](const SnapshotCut::OpenFile& file) { return !current->contains(file); });
 }
 
 }  // namespace
@@ -60,7 +68,7 @@ std::string PublishController::GetWaitingReason(const std::string& channel) cons
 }
 
 Task<> PublishController::RunPublish(LogIndex key) {
-  const TimePoint start_time = replica_.runtime().Now();
+  Progress progress{replica_.runtime().Now()};
   Backoff backoff(replica_.runtime(), 5ms, 1s);
   for (int attempt_count = 1; replica_.state().pending_publishes.contains(key); ++attempt_count) {
     const PendingPublish publish = replica_.state().pending_publishes.at(key);
@@ -68,7 +76,7 @@ Task<> PublishController::RunPublish(LogIndex key) {
     if (publish.attempt > inherited_index_) {
       if (attempt_count > 1) co_await backoff.Wait();
       const Duration hold_timeout = replica_.options().hold_timeout * std::min(attempt_count, kMaxHoldTimeoutFactor);
-      command = co_await RunAttempt(publish, start_time, hold_timeout);
+      command = co_await RunAttempt(publish, progress, hold_timeout);
     }
     waiting_reasons_.erase(publish.channel);
     if (std::holds_alternative<AbandonAttemptCommand>(command)) {
@@ -78,7 +86,11 @@ Task<> PublishController::RunPublish(LogIndex key) {
   }
 }
 
-Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPublish& publish, TimePoint start_time) {
+// A file that stays open and unchanged through a whole drain, such as an editor's swap file, may never be closed. A
+// drain would then delay every save for nothing, so the publish waits for such files without one. Other files have
+// begun meanwhile, so it then starts again with its whole timeout. That happens only once.
+Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPublish& publish, Progress& progress) {
+  const TimePoint start_time = progress.start_time;
   Runtime& runtime = replica_.runtime();
   Backoff backoff(runtime, 5ms, 200ms);
   Duration drain_duration = kFirstDrainDuration;
@@ -86,10 +98,13 @@ Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPubl
   const TimePoint deadline = start_time + publish.unfinished_file_timeout;
   bool is_last_drain = false;
   TimePoint search_time = runtime.Now();
+  std::optional<std::set<SnapshotCut::OpenFile>> idle_files;
+  bool awaits_idle_files = false;
   const auto is_this_attempt = [&](const auto& entry) { return entry.second.attempt == publish.attempt; };
   // A cancelled publish must not delay the channel's next one.
   while (std::ranges::any_of(replica_.state().pending_publishes, is_this_attempt)) {
-    Status status = co_await cut.DrainVolumes(is_last_drain);
+    Status status;
+    if (!awaits_idle_files) status = co_await cut.DrainVolumes(is_last_drain);
     if (status.ok()) status = co_await cut.HoldVolumes(++last_hold_id_);
     if (!ShouldRetry(status, publish, runtime.Now() - start_time)) co_return status;
     waiting_reasons_[publish.channel] = status.ToString();
@@ -97,9 +112,24 @@ Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPubl
       if (const auto description = co_await cut.FindAbandonedFile()) co_return Status{ErrorCode::kBusy, *description};
       search_time = runtime.Now() + kAbandonedFileSearchInterval;
     }
+    if (awaits_idle_files) {
+      co_await runtime.Sleep(kIdleFileCheckInterval);
+      co_await RemoveActiveFiles(cut, *idle_files);
+      if (!idle_files->empty()) continue;
+      progress.start_time = runtime.Now();
+      break;
+    }
     if (runtime.Now() < pause_time) {
+      if (status.code == ErrorCode::kBusy && !progress.has_awaited_idle_files && !idle_files) {
+        if (auto open_files = co_await cut.ListOpenFiles(); open_files.ok()) idle_files = *std::move(open_files);
+      }
       co_await backoff.Wait();
       continue;
+    }
+    if (idle_files) {
+      co_await RemoveActiveFiles(cut, *idle_files);
+      awaits_idle_files = progress.has_awaited_idle_files = !idle_files->empty();
+      if (!awaits_idle_files) idle_files.reset();
     }
     co_await cut.EndDrains();
     co_await runtime.Sleep(kDrainPause);
@@ -110,11 +140,10 @@ Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPubl
   co_return MakeError(ErrorCode::kInterrupted);
 }
 
-Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimePoint start_time,
-                                                   Duration hold_timeout) {
+Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, Progress& progress, Duration hold_timeout) {
   Runtime& runtime = replica_.runtime();
   SnapshotCut cut(replica_.context(), publish, hold_timeout);
-  const Status hold_status = co_await DrainAndHold(cut, publish, start_time);
+  const Status hold_status = co_await DrainAndHold(cut, publish, progress);
   Result<std::vector<Version>> snapshots;
   if (hold_status.ok()) snapshots = co_await cut.TakeSnapshots();
   co_await cut.EndDrains();
@@ -123,7 +152,7 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
   }
   const Status status = hold_status.ok() ? snapshots.status() : hold_status;
   if (hold_status.code == ErrorCode::kInterrupted ||
-      (hold_status.ok() && ShouldRetry(status, publish, runtime.Now() - start_time))) {
+      (hold_status.ok() && ShouldRetry(status, publish, runtime.Now() - progress.start_time))) {
     co_return AbandonAttemptCommand{publish.attempt};
   }
   // The failure is final, so its code must not invite a retry of the same request.

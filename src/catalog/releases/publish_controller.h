@@ -22,12 +22,18 @@ class PublishController {
   std::string GetWaitingReason(const std::string& channel) const;
 
  private:
+  // What the attempts of one publish share.
+  struct Progress {
+    TimePoint start_time;  // Of its file timeout.
+    bool has_awaited_idle_files = false;
+  };
+
   Task<> RunPublish(LogIndex key);
   // Returns the command that ends the attempt.
-  Task<CatalogCommand> RunAttempt(PendingPublish publish, TimePoint start_time, Duration hold_timeout);
+  Task<CatalogCommand> RunAttempt(PendingPublish publish, Progress& progress, Duration hold_timeout);
   // Repeats SnapshotCut::HoldVolumes while the volumes drain, and leaves them draining. kInterrupted if the publish was
-  // cancelled.
-  Task<Status> DrainAndHold(SnapshotCut& cut, const PendingPublish& publish, TimePoint start_time);
+  // cancelled, or must begin again.
+  Task<Status> DrainAndHold(SnapshotCut& cut, const PendingPublish& publish, Progress& progress);
 
   CatalogReplica& replica_;
   // An attempt up to this index may have been started by an earlier leader, and is not continued.

@@ -128,6 +128,24 @@ Task<std::optional<std::string>> SnapshotCut::FindAbandonedFile() {
   co_return std::nullopt;
 }
 
+auto SnapshotCut::ListOpenFiles() -> Task<Result<std::set<OpenFile>>> {
+  std::set<OpenFile> files;
+  for (const SnapshotSource& source : publish_.sources) {
+    if (!source.is_live()) continue;
+    ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await RunQuery(source, Version(), ListUnfinishedQuery()));
+    std::vector<Task<Result<Attributes>>> queries;
+    for (const UnfinishedFile& file : page.files) {
+      if (file.inode) queries.push_back(RunQuery(source, Version(), GetAttributesQuery{file.inode}));
+    }
+    for (const Result<Attributes>& attributes : co_await RunAll(std::move(queries))) {
+      if (attributes.code() == ErrorCode::kStale) continue;
+      ROWAN_CO_RETURN_IF_ERROR(attributes);
+      files.insert({&source, attributes->inode, attributes->content_version});
+    }
+  }
+  co_return files;
+}
+
 Task<Status> SnapshotCut::CheckSnapshotFinished(const SnapshotSource& source, Version snapshot) {
   if (publish_.allows_unfinished_snapshots) co_return Status();
   ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await RunQuery(source, snapshot, ListUnfinishedQuery()));

@@ -19,6 +19,14 @@ std::string MakeSnapshotName(const std::string& channel, AttemptId attempt);
 
 class SnapshotCut {
  public:
+  struct OpenFile {
+    const SnapshotSource* source = nullptr;
+    InodeId inode;
+    Version content_version;
+
+    auto operator<=>(const OpenFile&) const = default;
+  };
+
   SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout);
 
   // Begins or renews the drains of all live volumes (rpc/schema/volume_drain.h), and completes when they may be held.
@@ -27,6 +35,8 @@ class SnapshotCut {
   Task<> EndDrains();
   // Describes a file of a live volume that waiting cannot finish, if it finds one.
   Task<std::optional<std::string>> FindAbandonedFile();
+  // The files of the live volumes that are being written, from the first page of each volume's marks.
+  Task<Result<std::set<OpenFile>>> ListOpenFiles();
   // Holds all live volumes, or on an error none of them. kBusy if one has an unfinished file or another hold. It
   // creates no snapshot, so the attempt may call it again; it then asks the volume that refused before any other.
   Task<Status> HoldVolumes(uint64_t hold_id);

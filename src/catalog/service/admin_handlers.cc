@@ -330,6 +330,7 @@ Task<Result<typename Request::Response>> AdminHandlers::HandleForwarded(const Pe
       co_return permission;
     }
   }
+  if constexpr (requires { forwarded.request.owner; }) forwarded.request.owner = forwarded.client_name;
   const PeerIdentity client{forwarded.client_name, Role::kClient};
   co_return co_await (this->*kHandler)(client, std::move(forwarded.request));
 }
@@ -374,6 +375,7 @@ void AdminHandlers::RegisterHandlers() {
   register_forwarded.operator()<PublishReleaseRequest, &AdminHandlers::HandlePublish<PublishReleaseRequest>>();
   register_forwarded.operator()<RollBackReleaseRequest, &AdminHandlers::HandlePublish<RollBackReleaseRequest>>();
   register_forwarded.operator()<CancelPublishRequest, &AdminHandlers::HandleMutation<CancelPublishRequest>>();
+  register_forwarded.operator()<SetReleaseHoldRequest, &AdminHandlers::HandleMutation<SetReleaseHoldRequest>>();
   register_forwarded.operator()<ListChannelsRequest, &AdminHandlers::HandleQuery<ListChannelsRequest>>();
   register_forwarded.operator()<GetPublishStatusRequest, &AdminHandlers::HandleGetPublishStatus>();
 }

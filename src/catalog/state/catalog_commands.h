@@ -131,6 +131,9 @@ struct SetReleaseHoldCommand {
   ReleaseNumber number;
   std::string hold_name;
   bool is_held = true;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::string owner;
 };
 
 struct SetRetentionCommand {

@@ -75,6 +75,7 @@ struct ReleaseRecord {
   static constexpr size_t kBaseFieldCount = 7;
   // The release that was activated last before this one. Set from feature version 4 on.
   ReleaseNumber previous_number;
+  std::map<std::string, std::string> hold_owners;  // Of the `holds` that a client has added. Feature version 5.
 };
 
 // Never erased, so that release numbers never repeat (I10).

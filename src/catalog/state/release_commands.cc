@@ -268,6 +268,12 @@ Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command) 
 Status ApplyCommand(ApplyContext& context, const SetReleaseHoldCommand& command) {
   ROWAN_RETURN_IF_ERROR(ValidateName("hold", command.hold_name));
   ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {command.channel, command.number}));
+  const auto owner = record->hold_owners.find(command.hold_name);
+  if (!command.owner.empty() && record->holds.contains(command.hold_name) &&
+      (owner == record->hold_owners.end() || owner->second != command.owner)) {
+    return MakeError(ErrorCode::kPermissionDenied, "hold {:?} of release {} does not belong to client {:?}",
+                     command.hold_name, command.number, command.owner);
+  }
   if (command.is_held) {
     // A deleted channel's releases remain until the last host has left them.
     if (context.state.topology.HasFeatureVersion(kFeatureVersion4) &&
@@ -283,6 +289,9 @@ Status ApplyCommand(ApplyContext& context, const SetReleaseHoldCommand& command)
     return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has no hold {:?}", command.number,
                      command.channel, command.hold_name);
   }
+  // An administrator takes a hold over by adding it again.
+  record->hold_owners.erase(command.hold_name);
+  if (command.is_held && !command.owner.empty()) record->hold_owners[command.hold_name] = command.owner;
   UpdateChannel(context, command.channel);
   return {};
 }

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_client.h"
+#include "admin/delegable_client.h"
 #include "admin/tree_difference.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
@@ -48,8 +48,8 @@ Result<Release> FindRelease(const std::vector<ChannelOverview>& channels, const 
 }
 
 Status RunReleaseDiff(const GlobalOptions& options, const ReleaseDiffArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto channels, admin->CallCatalog(ListChannelsRequest{arguments.channel}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, CallDelegable(*admin, ListChannelsRequest{arguments.channel}));
   ROWAN_ASSIGN_OR_RETURN(const Release old_release, FindRelease(channels, arguments.channel, arguments.old_number));
   ROWAN_ASSIGN_OR_RETURN(const Release new_release, FindRelease(channels, arguments.channel, arguments.new_number));
   std::map<std::string, std::pair<std::optional<View>, std::optional<View>>> views_by_name;
@@ -94,7 +94,7 @@ Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(AdminClient& admin, 
 }
 
 Status RunSnapshotDiff(const GlobalOptions& options, const SnapshotDiffArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.volume_name));
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin->RunVolumeQuery(volume, ListSnapshotsQuery{}));
   const auto find_view = [&](const std::string& name) -> Result<View> {

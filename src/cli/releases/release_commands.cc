@@ -198,10 +198,14 @@ struct HoldArguments {
 };
 
 Status RunHold(const GlobalOptions& options, const HoldArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetReleaseHoldRequest{admin->CreateRequestId(), arguments.channel,
-                                                                 ReleaseNumber(arguments.number), arguments.hold_name,
-                                                                 !arguments.is_removal}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  if (admin->IsClient()) {
+    ROWAN_ASSIGN_OR_RETURN(const ServerPool* const pool, admin->GetGatewayPool());
+    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(pool->feature_version(), kFeatureVersion5, "a client's hold"));
+  }
+  const SetReleaseHoldRequest request{admin->CreateRequestId(), arguments.channel, ReleaseNumber(arguments.number),
+                                      arguments.hold_name, !arguments.is_removal};
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
   PrintResult(options,
               {{"channel", arguments.channel},
                {"release", arguments.number},

@@ -4,7 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_client.h"
+#include "admin/delegable_client.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/common/volume_reference.h"
@@ -134,7 +134,8 @@ Status RunUnfinished(const GlobalOptions& options, const UnfinishedArguments& ar
     return MakeError(ErrorCode::kReadOnly, "snapshot {} cannot change; publish it with --allow-unfinished",
                      reference.ToString());
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin,
+                         arguments.accepted_paths.empty() ? OpenDelegableClient(options) : AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(reference.volume_name));
   ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin->GetGatewayPool());
   View view{volume.id};

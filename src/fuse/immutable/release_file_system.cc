@@ -338,6 +338,10 @@ int ReleaseFileSystem::GetTreeRank(View view) const {
 
 std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<ReleaseNumber> releases) {
   for (const ReleaseNumber pinned_release : pins_.ListPinnedReleases()) std::erase(releases, pinned_release);
+  // This host delays the retirement, whatever holds the kernel's reference. No search of /proc finds an overlay's.
+  for (const auto& [number, use] : releases_) {
+    if (use.is_retiring) std::erase(releases, number);
+  }
   return open_releases_.SelectIdleReleases(std::move(releases));
 }
 

@@ -120,6 +120,10 @@ struct SetReleaseHoldRequest {
   ReleaseNumber number;
   std::string hold_name;
   bool is_held = true;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // Set by the catalog for a client, which may change only the holds that it has added. Feature version 5.
+  std::string owner;
 };
 
 // Keeps the newest `retention_count` activated releases (1 to 256; 5 by default).
