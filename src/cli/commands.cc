@@ -12,6 +12,7 @@ Command CreateRootCommand() {
   AddVolumeCommands(root);
   AddUnfinishedCommand(root);
   AddSnapshotCommands(root);
+  AddTransactionCommands(root);
   AddBackupCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);

@@ -26,6 +26,7 @@ void AddServeCommand(Command& root);
 void AddSnapshotCommands(Command& root);
 void AddStatusCommand(Command& root);
 void AddWarmCommand(Command& root);
+void AddTransactionCommands(Command& root);
 void AddTransferCommands(Command& root);
 void AddUnfinishedCommand(Command& root);
 void AddVolumeCommands(Command& root);

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <set>
 
+#include "client/transactions/transaction_client.h"
 #include "transfer/local_metadata.h"
 #include "transfer/local_tree.h"
 #include "transfer/volume_inode.h"
@@ -187,11 +188,9 @@ class UnfinishedFileFinder {
   bool queries_each_file_ = false;
 };
 
-}  // namespace
-
-Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
-                        CopyProgress& progress) {
-  VolumeTree volume(client, client.reader(), pool);
+Task<Status> CopyIntoVolume(PosixRuntime& runtime, VolumeTree& volume, TransferOptions options,
+                            CopyProgress& progress) {
+  VolumeClient& client = volume.client;
   ROWAN_CO_ASSIGN_OR_RETURN(PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/false));
   const Result<TreeInode::Pointer> source = co_await tree->parent_directory().LookUp(tree->root_name());
@@ -227,9 +226,37 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool&
   ROWAN_CO_RETURN_IF_ERROR(parent);
   if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
   Task<Status> copy = CopyTree(**source, parent->get(), name, options.copy, progress);
-  co_return co_await (is_dry_run ? std::move(copy)
-                                 : RunMarkedImport(client, options.local_path, options.copy.exclude_patterns,
-                                                   target_path, std::move(copy)));
+  const bool needs_mark = !is_dry_run && !GetBranchTag(volume.root);
+  co_return co_await (!needs_mark ? std::move(copy)
+                                  : RunMarkedImport(client, options.local_path, options.copy.exclude_patterns,
+                                                    target_path, std::move(copy)));
+}
+
+Task<Status> ImportInTransaction(PosixRuntime& runtime, VolumeTree& volume, TransferOptions options,
+                                 CopyProgress& progress) {
+  VolumeClient& client = volume.client;
+  const uint32_t user_id = geteuid() == 0 && client.volume().is_root_squashed ? kNobodyId : geteuid();
+  ROWAN_CO_ASSIGN_OR_RETURN(const BegunTransaction transaction,
+                            co_await BeginOnVolume(client, {kRootInode, user_id, /*ends_with_session=*/true}));
+  volume.root = transaction.root;
+  Status status = co_await CopyIntoVolume(runtime, volume, std::move(options), progress);
+  if (status.ok()) status = co_await CommitAndWait(runtime, client, transaction.id, user_id);
+  if (status.ok()) co_return status;
+  const bool is_unknown = status.code == ErrorCode::kOutcomeUnknown;
+  co_return MakeError(status.code, "{}; {}", status,
+                      is_unknown ? "all or nothing was imported" : "nothing was imported");
+}
+
+}  // namespace
+
+Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
+                        CopyProgress& progress) {
+  VolumeTree volume(client, client.reader(), pool);
+  if (!client.volume().is_block && !options.copy.is_dry_run) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool needs_transaction, co_await AreTransactionsRequired(client));
+    if (needs_transaction) co_return co_await ImportInTransaction(runtime, volume, std::move(options), progress);
+  }
+  co_return co_await CopyIntoVolume(runtime, volume, std::move(options), progress);
 }
 
 Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,

@@ -20,6 +20,7 @@ struct TransferOptions {
 };
 
 // Releases of the volume are refused from the first change until an import of the same `volume_path` has succeeded.
+// On a volume that requires transactions it is one, which closing `client` aborts if it has failed.
 Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
                         CopyProgress& progress);
 

@@ -219,7 +219,7 @@ class VolumeInode final : public TreeInode {
 }  // namespace
 
 Task<Result<TreeInode::Pointer>> OpenVolumeRoot(VolumeTree& tree) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root, co_await RunQuery(tree, GetAttributesQuery{kRootInode}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root, co_await RunQuery(tree, GetAttributesQuery{tree.root}));
   co_return co_await VolumeInode::Load(tree, root);
 }
 

@@ -15,6 +15,7 @@ struct VolumeTree {
   VolumeClient& client;
   ViewReader& reader;
   RequestWindow window;
+  InodeId root = kRootInode;  // Or that of a transaction.
 };
 
 // The root directory, or the file of a block volume. Looking up "." in a

@@ -3,6 +3,8 @@
 import shutil
 import subprocess
 
+from harness import ROWAN_BINARY
+
 BUILD_SCENE_SCRIPT = """import bpy
 material = bpy.data.objects["Cube"].active_material
 texture = material.node_tree.nodes.new("ShaderNodeTexImage")
@@ -45,6 +47,23 @@ def test_textures_equal_local_ones(mounts, tmp_path):
         run("oiiotool", "--threads", 2, writer / "texture.tx", "--resize", "300x300", "-o", writer / "small.exr")
     for name in ("source.exr", "texture.tx", "small.exr"):
         assert are_pixels_equal(tmp_path / name, mounts[1] / name), name
+
+
+def test_maketx_and_blender_work_in_a_transaction(mounts, tmp_path):
+    local, remote = (mount / "assets" for mount in mounts)
+    for directory in (local, tmp_path):
+        (directory / "textures").mkdir(parents=True)
+    create_checker(tmp_path / "source.exr", "1,0,0")
+    script = """maketx --threads 2 --oiio "$1" -o "$0/textures/checker.exr"
+        blender --background --factory-startup --python-exit-code 1 --python-expr "$2"
+        blender --background --factory-startup "$0/scene.blend" --threads 2 --render-output //frame-# --render-frame 1
+        test -z "$(find "$3" -type f)"
+    """
+    for directory, prefix in ((tmp_path, []), (local, [ROWAN_BINARY, "transaction", "run", local, "--"])):
+        run(*prefix, "sh", "-ec", script, directory, tmp_path / "source.exr",
+            BUILD_SCENE_SCRIPT.format(directory=directory), remote)
+    for name in ("textures/checker.exr", "frame-1.exr"):
+        assert are_pixels_equal(tmp_path / name, remote / name), name
 
 
 def test_render_from_a_release_equals_the_local_render(cluster, fuse, tmp_path):

@@ -7,6 +7,7 @@ import pytest
 
 from directory_support import mount_without_ptrace
 from mirror_support import VOLUMES
+from transaction_support import create_asset
 
 
 @pytest.fixture
@@ -35,3 +36,9 @@ def state_disk(tmp_path, monkeypatch):
     image.unlink()
     yield directory
     subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture
+def asset_paths(mounts):
+    """The directory "asset" of `mounts`. It has the file "model", with the text "old"."""
+    return create_asset(mounts[0] / "asset"), mounts[1] / "asset"

@@ -157,6 +157,11 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
   if (const auto spaces = FetchVolumeSpaces(*admin, {volume.group}); spaces.contains(volume.id)) {
     json["snapshot_bytes"] = spaces.at(volume.id).snapshot_bytes;
     table.push_back({"Snapshot space", FormatSize(spaces.at(volume.id).snapshot_bytes)});
+    if (!volume.is_block) {
+      const std::string mode = spaces.at(volume.id).requires_transactions ? "required" : "optional";
+      json["transactions"] = mode;
+      table.push_back({"Transactions", mode});
+    }
   }
   ROWAN_ASSIGN_OR_RETURN(const auto backup, admin->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
   AddBackupStatus(backup, admin->runtime().GetWallTime(), json, table);
@@ -202,23 +207,48 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
 struct SetArguments {
   std::string name;
   std::optional<Redundancy> redundancy;
+  std::optional<std::string> transaction_mode;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", name, "The volume");
     command.AddParameter("--redundancy MODE", redundancy, kRedundancyHelp);
+    command.AddParameter("--transactions MODE", transaction_mode, "required (refuse every other change) or optional");
   }
 };
 
+Status SetTransactionMode(AdminClient& admin, const VolumeInfo& volume, bool are_required) {
+  if (volume.is_block) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no transactions", volume.name);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin.topology().feature_version, kFeatureVersion5, "--transactions"));
+  return admin.CallVolume(SetTransactionModeRequest{volume.group, volume.id, are_required, admin.CreateRequestId()})
+      .status();
+}
+
 Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
-  if (!arguments.redundancy) {
-    return MakeError(ErrorCode::kInvalidArgument, "pass --redundancy auto or --redundancy copies");
+  const std::optional<std::string>& mode = arguments.transaction_mode;
+  if (!arguments.redundancy && !mode) {
+    return MakeError(ErrorCode::kInvalidArgument, "pass --redundancy auto|copies or --transactions required|optional");
+  }
+  if (mode && mode != "required" && mode != "optional") {
+    return MakeError(ErrorCode::kInvalidArgument, "--transactions: {:?} is neither required nor optional", *mode);
   }
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  const SetRedundancyRequest request{admin->CreateRequestId(), arguments.name, *arguments.redundancy};
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->CallCatalog(request));
-  PrintResult(options, ConvertToJson(volume),
-              fmt::format("Volume {} has the redundancy {}. Its existing data is converted in the background.",
-                          volume.name, GetRedundancyName(volume.redundancy)));
+  ROWAN_ASSIGN_OR_RETURN(VolumeInfo volume, admin->FindVolume(arguments.name));
+  std::vector<std::string> lines;
+  if (mode) {
+    ROWAN_RETURN_IF_ERROR(SetTransactionMode(*admin, volume, mode == "required"));
+    lines.push_back(fmt::format("Transactions are {} on volume {}.", *mode, volume.name));
+  }
+  if (arguments.redundancy) {
+    const SetRedundancyRequest request{admin->CreateRequestId(), arguments.name, *arguments.redundancy};
+    ROWAN_ASSIGN_OR_RETURN(volume, admin->CallCatalog(request));
+    lines.push_back(fmt::format("Volume {} has the redundancy {}. Its existing data is converted in the background.",
+                                volume.name, GetRedundancyName(volume.redundancy)));
+  }
+  Json json = ConvertToJson(volume);
+  if (mode) json["transactions"] = *mode;
+  PrintResult(options, json, fmt::to_string(fmt::join(lines, "\n")));
   return {};
 }
 

@@ -50,6 +50,7 @@ enum class RecordKind : uint32_t {
   kVerifiedCaches,
   kMappableName,
   kCachedFile,
+  kTransactionView,
 };
 
 class RetainedRecord;

@@ -124,10 +124,12 @@ std::shared_ptr<const WatchedReply> FuseConnection::WatchCurrentReply() {
   return request.watched_reply;
 }
 
-std::vector<uint64_t> FuseConnection::ListNodesOfRequests() const {
+std::vector<uint64_t> FuseConnection::ListNodesOfRequests(std::optional<uint32_t> opcode) const {
   std::vector<uint64_t> nodes;
   nodes.reserve(requests_.size());
-  for (const auto& [id, request] : requests_) nodes.push_back(request.header.nodeid);
+  for (const auto& [id, request] : requests_) {
+    if (!opcode || request.header.opcode == opcode) nodes.push_back(request.header.nodeid);
+  }
   return nodes;
 }
 

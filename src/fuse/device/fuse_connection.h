@@ -71,8 +71,8 @@ class FuseConnection : public Kernel {
     removed_directories_.RecordRemovedNode(requests_.at(current_task_context).message, node);
   }
   bool WasNodeRemoved(uint64_t node) const { return removed_directories_.GetGeneration(node) != 0; }
-  // The node of each request in progress, in no particular order.
-  std::vector<uint64_t> ListNodesOfRequests() const;
+  // The node of each request in progress, or only of those with `opcode`, in no particular order.
+  std::vector<uint64_t> ListNodesOfRequests(std::optional<uint32_t> opcode = std::nullopt) const;
   std::shared_ptr<const WatchedReply> WatchCurrentReply() final;
 
   Status ReplyWithData(fuse_req_t request, BufferList data);

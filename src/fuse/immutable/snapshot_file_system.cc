@@ -30,11 +30,11 @@ Task<Result<std::vector<SnapshotInfo>>> FetchSnapshots(ServerPool& pool, Key lis
   co_return co_await reader.RunQuery(std::move(query));
 }
 
-// kNotFound if the list's directory is not in `snapshot`.
+// kNotFound if the list's directory is not in `snapshot`. That of a transaction stands for its original.
 Task<Result<Attributes>> FetchDirectory(ServerPool& pool, Key list_key, Version snapshot) {
   const auto [flags, volume, directory] = list_key;
   ViewReader reader(pool, {VolumeId(volume), snapshot});
-  Result<Attributes> attributes = co_await reader.RunQuery(GetAttributesQuery{InodeId(directory)});
+  Result<Attributes> attributes = co_await reader.RunQuery(GetAttributesQuery{RemoveBranchTag(InodeId(directory))});
   if (attributes.code() == ErrorCode::kStale || (attributes.ok() && attributes->link_count == 0)) {
     co_return MakeError(ErrorCode::kNotFound);
   }

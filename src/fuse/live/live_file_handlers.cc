@@ -146,6 +146,13 @@ bool LiveFileSystem::IsOpenForWriting(InodeId inode) const {
   return file && file->has_writable_handles();
 }
 
+bool LiveFileSystem::HasOpenWriters(BranchTag tag) const {
+  return std::ranges::any_of(open_files_, [tag](const auto& entry) {
+    return GetBranchTag(entry.first) == tag &&
+           (entry.second->has_writable_handles() || entry.second->has_pending_close());
+  });
+}
+
 Status LiveFileSystem::CheckHandle(fuse_ino_t node, uint64_t handle) const {
   const auto file = FindOpenFile(node);
   return file ? file->CheckHandle(handle) : Status{};

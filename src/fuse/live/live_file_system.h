@@ -39,6 +39,8 @@ class LiveFileSystem final : public FileSystem {
   ~LiveFileSystem() override;
 
   bool HasOpenFiles() const { return !open_files_.empty(); }
+  // Whether a file of that branch has a writable handle, or the volume has yet to learn of its close.
+  bool HasOpenWriters(BranchTag tag) const;
   // Whether the servers have refused a change that the mount had permitted. The grant may then have been narrowed.
   bool was_change_refused() const { return was_change_refused_; }
   void ReleaseDirectory(InodeId inode, uint64_t handle) {

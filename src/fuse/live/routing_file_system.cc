@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
+
+#include "client/transactions/view_name.h"
 
 namespace rowan {
 
@@ -31,6 +34,36 @@ void RoutingFileSystem::ForwardNameChange(fuse_req_t request, fuse_ino_t node, A
       RunWithSambaBypass(request, *owner, (owner->*kHandler)(request, node, CopyArgument(arguments)...));
   self.connection_.StartHandler(request, RequestKind::kMutation,
                                 self.deferred_calls_.RunNameChange(request, owner->client_, std::move(handler)));
+}
+
+void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  RoutingFileSystem& self = FromRequest(request);
+  const fuse_ino_t node = directory;
+  FileSystem* const owner = self.SelectOwner(request, directory, Use::kSearch);
+  if (owner == nullptr) return;
+  Task<Status> handler = owner->Lookup(request, directory, name);
+  if (const std::optional<TransactionId> id = ParseViewName(name); id && !NodeMap::IsViewNode(node)) {
+    if (const VolumeTable::Volume* const volume = self.FindVolume(node)) {
+      handler = volume->attachment.transactions->LookUpView(request, InodeId(directory), *id, std::move(handler));
+    }
+  }
+  self.connection_.StartHandler(request, RequestKind::kQuery, std::move(handler));
+}
+
+void RoutingFileSystem::ForwardIoctl(fuse_req_t request, fuse_ino_t node, unsigned command, void* /*argument*/,
+                                     fuse_file_info* file, unsigned /*flags*/, const void* input, size_t input_size,
+                                     size_t /*output_size*/) {
+  if (command != kTransactionIoctl || input_size != sizeof(TransactionBuffer)) {
+    fuse_reply_err(request, ENOTTY);
+    return;
+  }
+  RoutingFileSystem& self = FromRequest(request);
+  const VolumeTable::Volume* const volume = self.FindVolume(node);
+  if (self.SelectOwner(request, node, Use::kDataChange) == nullptr) return;
+  TransactionBuffer buffer;
+  std::memcpy(&buffer, input, sizeof(buffer));
+  self.connection_.StartHandler(request, RequestKind::kMutation,
+                                volume->attachment.transactions->AnswerCall(request, InodeId(node), file->fh, buffer));
 }
 
 void RoutingFileSystem::ForwardAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat* values, int mask,
@@ -90,7 +123,7 @@ void RoutingFileSystem::ForwardWritableOpen(fuse_req_t request, fuse_ino_t node,
 // ENOSYS, after which the kernel would never send that request again, not even to a successor.
 fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
   using enum Use;
-  fuse_lowlevel_ops operations{.lookup = Forward<&FileSystem::Lookup, kRead>,
+  fuse_lowlevel_ops operations{.lookup = ForwardLookup,
                                .getattr = Forward<&FileSystem::GetAttributes, kInspection>,
                                .setattr = ForwardAttributeChange,
                                .readlink = Forward<&FileSystem::ReadSymlink, kRead>,
@@ -102,7 +135,7 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .flush = Forward<&FileSystem::Flush, kHandleChange>,
                                .release = Forward<&FileSystem::ReleaseFile, kHandleChange>,
                                .fsync = Forward<&FileSystem::Sync, kHandleChange>,
-                               .opendir = Forward<&FileSystem::OpenDirectory, kRead>,
+                               .opendir = Forward<&FileSystem::OpenDirectory, kSearch>,
                                .readdir = Forward<&FileSystem::ReadEntries<false>, kRead>,
                                .statfs = Forward<&FileSystem::GetUsage, kInspection>,
                                .listxattr = Forward<&FileSystem::ListXattrs, kInspection>,
@@ -110,8 +143,9 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .create = ForwardCreation,
                                .getlk = Forward<&FileSystem::TestRangeLock, kRead>,
                                .setlk = Forward<&FileSystem::SetRangeLock, kHandleChange>,
+                               .ioctl = ForwardIoctl,
                                .flock = Forward<&FileSystem::SetFlock, kHandleChange>,
-                               .fallocate = Forward<&LiveFileSystem::RunAllocation, kChange>,
+                               .fallocate = Forward<&LiveFileSystem::RunAllocation, kDataChange>,
                                .lseek = Forward<&FileSystem::Seek, kRead>};
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
     FromRequest(request).snapshots_.Forget(node, static_cast<int64_t>(lookup_count));
@@ -121,6 +155,7 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
     const VolumeTable::Volume* volume = FromRequest(request).FindVolume(node);
     if (volume != nullptr && volume->attachment.file_system) {
       volume->attachment.file_system->ReleaseDirectory(volume->GetNodeMap().GetInode(node), file->fh);
+      volume->attachment.transactions->ReleaseDirectory(file->fh);
     }
     fuse_reply_err(request, 0);
   };
@@ -149,14 +184,20 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
     Forward<&LiveFileSystem::WriteXattr, kChange>(request, node, name, std::string(value, size), flags);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t size, auto... arguments) {
-    Forward<&LiveFileSystem::RunWrite, kChange>(request, node, Buffer::Copy({data, size}), arguments...);
+    Forward<&LiveFileSystem::RunWrite, kDataChange>(request, node, Buffer::Copy({data, size}), arguments...);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
     Forward<&LiveFileSystem::MakeSymlink, kChange>(request, directory, name, target);
   };
-  operations.rename = [](fuse_req_t request, fuse_ino_t source, const char* name, fuse_ino_t target, auto... rest) {
+  operations.rename = [](fuse_req_t request, fuse_ino_t source, const char* name, fuse_ino_t target,
+                         const char* target_name, unsigned flags) {
+    // The kernel would take a view of that name for removed.
+    if (ParseViewName(target_name)) {
+      fuse_reply_err(request, EBUSY);
+      return;
+    }
     if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
-    ForwardNameChange<&LiveFileSystem::Rename>(request, source, name, target, rest...);
+    ForwardNameChange<&LiveFileSystem::Rename>(request, source, name, target, target_name, flags);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, const char* name) {
     if (!FromRequest(request).ConvertOtherNode(request, node, directory)) return;
@@ -165,12 +206,13 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t offset, fuse_file_info* file,
                                   fuse_ino_t target, auto... rest) {
     if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
-    Forward<&LiveFileSystem::RunCopy, kChange>(request, source, offset, file, target, rest...);
+    Forward<&LiveFileSystem::RunCopy, kDataChange>(request, source, offset, file, target, rest...);
   };
 }
 
 VolumeTable::Volume* RoutingFileSystem::FindVolume(fuse_ino_t node) {
   const bool is_virtual = SnapshotFileSystem::OwnsNode(node) || (has_volume_list_ && node == FUSE_ROOT_ID);
+  if (NodeMap::IsViewNode(node) && volumes_.FindView(node) == nullptr) return nullptr;
   return is_virtual ? nullptr : &volumes_.GetVolume(node);
 }
 
@@ -185,7 +227,24 @@ uint32_t RoutingFileSystem::GetNodeGeneration(fuse_ino_t node) {
   return volume != nullptr && node == volume->GetNodeMap().GetNode(kRootInode) ? volume->state.root_generation : 0;
 }
 
+int RoutingFileSystem::CheckTransactionAccess(fuse_req_t request, VolumeTable::Volume& volume, fuse_ino_t node,
+                                              Use use) {
+  VolumeTransactions& transactions = *volume.attachment.transactions;
+  const ViewTable::View* const view = volumes_.FindView(node);
+  if (view == nullptr) return use != Use::kChange || transactions.MayChangeLiveVolume(request) ? 0 : ESTALE;
+  if (use == Use::kHandleChange) return 0;
+  // A repeated request may have applied before the end.
+  if (view->state.has_ended && !volume.attachment.client->mutation_journal().HasInheritedMutation()) return ESTALE;
+  // A process of another user may have inherited an open file. With --kernel-cache, a path walk can skip the root.
+  const bool needs_owner = use == Use::kSearch || volume.GetNodeMap().GetInode(node) == view->state.root;
+  return !needs_owner || transactions.MayUse(request, view->state.user_id) ? 0 : EACCES;
+}
+
 FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use) {
+  if (NodeMap::IsViewNode(node) && volumes_.FindView(node) == nullptr) {
+    fuse_reply_err(request, ESTALE);
+    return nullptr;
+  }
   VolumeTable::Volume* const volume = FindVolume(node);
   if (volume != nullptr && use != Use::kHandleChange && volume_list_.TakeFailedLookup(request, volume->state.id)) {
     fuse_reply_err(request, EIO);
@@ -193,26 +252,30 @@ FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node,
   }
   if (volume != nullptr && use != Use::kHandleChange && volume->GetNodeMap().GetInode(node) == kRootInode &&
       volume_list_.NeedsConfirmation(request, *volume)) {
-    connection_.StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
+    connection_.StartHandler(request, use >= Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
                              ConfirmNameAndRepeat(request, *volume));
     return nullptr;
   }
   const bool is_detached = volume != nullptr && !volume->attachment.file_system;
   if (is_detached && (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != kRootInode)) {
-    connection_.StartHandler(request, use == Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
+    connection_.StartHandler(request, use >= Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
                              AttachAndRepeat(request, *volume));
     return nullptr;
   }
-  if (use == Use::kChange && (volume == nullptr || !volume->state.is_writable)) {
+  if (use >= Use::kChange && (volume == nullptr || !volume->state.is_writable)) {
     if (volume != nullptr) volume->needs_new_session = true;
     fuse_reply_err(request, EROFS);
     return nullptr;
   }
   if (SnapshotFileSystem::OwnsNode(node)) return &snapshots_;
   if (volume == nullptr || is_detached) return &volume_list_;
+  if (const int error = CheckTransactionAccess(request, *volume, node, use)) {
+    fuse_reply_err(request, error);
+    return nullptr;
+  }
   volume->idle_time = {};
   VolumeClient& client = *volume->attachment.client;
-  if (use <= Use::kRead && deferred_calls_.ShouldWait(fuse_req_ctx(request)->pid, client)) {
+  if (use <= Use::kSearch && deferred_calls_.ShouldWait(fuse_req_ctx(request)->pid, client)) {
     // The call is a change, which only a fatal or termination signal may end.
     connection_.StartHandler(request, RequestKind::kMutation, deferred_calls_.WaitAndRepeat(request, client));
     return nullptr;

@@ -2,7 +2,8 @@
 // volume's LiveFileSystem, which receives inodes in place of node ids, the `.snapshots` trees, or the list of volumes.
 //
 // It refuses changes of read-only nodes with EROFS, and requests that span two owners with EXDEV. A request for a
-// volume that is not attached waits for the attachment, and is then dispatched again.
+// volume that is not attached waits for the attachment, and is then dispatched again. The view of a transaction is part
+// of its volume, and only its owner and root may enter it.
 #pragma once
 
 #include "fuse/immutable/snapshot_file_system.h"
@@ -27,19 +28,24 @@ class RoutingFileSystem final : public MountedFileSystem {
   enum class Use : uint8_t {
     kInspection,  // What `ls -l` does with an entry. For a volume's root, it needs no attachment.
     kRead,
+    kSearch,        // Of a directory.
     kHandleChange,  // Needs no write access, but is not safe to repeat.
     kChange,
+    kDataChange,  // Through a handle that a kChange has opened.
   };
 
   static RoutingFileSystem& FromRequest(fuse_req_t request) {
     return static_cast<RoutingFileSystem&>(FuseConnection::FromRequest(request).file_system());
   }
-  // Starts the member function `kHandler` of `node`'s owner. For kChange, that is always a LiveFileSystem.
+  // Starts the member function `kHandler` of `node`'s owner. From kChange on, that is always a LiveFileSystem.
   template <auto kHandler, Use kUse, typename... Arguments>
   static void Forward(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
   // As Forward, for the requests that DeferredCalls runs.
   template <auto kHandler, typename... Arguments>
   static void ForwardNameChange(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  static void ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name);
+  static void ForwardIoctl(fuse_req_t request, fuse_ino_t node, unsigned command, void* argument, fuse_file_info* file,
+                           unsigned flags, const void* input, size_t input_size, size_t output_size);
   static void ForwardCreation(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                               fuse_file_info* file);
   static void ForwardWritableOpen(fuse_req_t request, fuse_ino_t node, fuse_file_info* file);
@@ -57,6 +63,8 @@ class RoutingFileSystem final : public MountedFileSystem {
   VolumeTable::Volume* FindVolume(fuse_ino_t node);
   // Null if the request has been refused or deferred. It converts `node` to the owner's name for it.
   FileSystem* SelectOwner(fuse_req_t request, fuse_ino_t& node, Use use);
+  // The errno with which the transactions of the attached `volume` refuse the request, or 0.
+  int CheckTransactionAccess(fuse_req_t request, VolumeTable::Volume& volume, fuse_ino_t node, Use use);
   // As SelectOwner, for Use::kChange.
   LiveFileSystem* SelectLiveOwner(fuse_req_t request, fuse_ino_t& node);
   // Tells `deferred_calls_` if the path walk of `request` may have used up the kernel's one repetition.

@@ -19,7 +19,8 @@ constexpr Duration kTransitionShutdownTimeout = 3s;
 
 Task<Status> CloseAttachment(VolumeTable::Attachment argument) {
   // A parameter would outlive the completion, and with it the retained records.
-  const VolumeTable::Attachment attachment = std::move(argument);
+  VolumeTable::Attachment attachment = std::move(argument);
+  attachment.transactions.reset();
   attachment.client->mutation_journal().SetRequestFilter(nullptr);
   Status status = co_await attachment.file_system->Shutdown();
   // A session that cannot be closed expires by itself.
@@ -50,7 +51,8 @@ VolumeTable::VolumeTable(FuseConnection& connection, ServerPool& pool, SnapshotF
       pool_(pool),
       snapshots_(snapshots),
       options_(std::move(options)),
-      client_options_(std::move(client_options)) {}
+      client_options_(std::move(client_options)),
+      views_(connection.retained_memory(), [&connection](uint64_t node) { return connection.IsNodeCached(node); }) {}
 
 VolumeTable::~VolumeTable() { snapshots_.pins().Stop(); }
 
@@ -76,7 +78,8 @@ VolumeTable::Volume& VolumeTable::InsertVolume(const RetainedVolume& state, std:
   if (!record) {
     record.emplace(&memory, RecordKind::kMountedVolume).Store(state);
   }
-  return volumes_.emplace(state.index, Volume{state, *std::move(record), memory.GetScope(state.index)}).first->second;
+  return volumes_.emplace(state.index, Volume{state, *std::move(record), memory.GetScope(state.index), views_})
+      .first->second;
 }
 
 // It follows from the id unless two volumes collide, so inode numbers are the same on every host and after a remount.
@@ -167,8 +170,11 @@ Task<Status> VolumeTable::Attach(Volume& volume) {
   }
   client->reader().RaiseFloor(volume.floor);
   auto file_system = std::make_unique<LiveFileSystem>(connection_, *client, volume.GetNodeMap(), snapshots_, options_);
+  auto transactions = std::make_unique<VolumeTransactions>(
+      connection_, *client, views_, volume.state.index, volume.state.mounted_directory,
+      std::bind_front(&LiveFileSystem::HasOpenWriters, file_system.get()));
   if (is_serving_) file_system->StartServing();
-  volume.attachment = {std::move(client), std::move(file_system)};
+  volume.attachment = {std::move(client), std::move(file_system), std::move(transactions)};
   volume.state.is_attached = true;
   volume.record.Store(volume.state);
   if (balanced_volume_ == nullptr) {
@@ -198,6 +204,7 @@ void VolumeTable::StartServing() {
   for (Volume* volume : ListAttachedVolumes()) {
     volume->attachment.file_system->StartServing();
     volume->attachment.file_system->StartRemovalOfUnclaimedHandles();
+    volume->attachment.transactions->StartServing();
   }
 }
 
@@ -226,12 +233,12 @@ Task<> VolumeTable::RunSweeps() {
 void VolumeTable::DetachIdleVolumes() {
   absl::flat_hash_set<uint32_t> busy_indexes;
   for (const fuse_ino_t node : connection_.ListNodesOfRequests()) {
-    busy_indexes.insert(NodeMap::GetVolumeIndex(node));
+    busy_indexes.insert(GetIndex(node));
   }
   for (Volume* volume : ListAttachedVolumes()) {
     volume->needs_new_session |= volume->attachment.file_system->was_change_refused();
     if (busy_indexes.contains(volume->state.index) || volume->flush_count > 0 ||
-        snapshots_.pins().HasPins(volume->state.id)) {
+        snapshots_.pins().HasPins(volume->state.id) || volume->attachment.transactions->IsInUse()) {
       volume->idle_time = {};
     } else if ((volume->idle_time >= options_.idle_timeout || volume->needs_new_session) &&
                !volume->attachment.file_system->HasOpenFiles()) {

@@ -8,6 +8,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "fuse/live/live_file_system.h"
+#include "fuse/transactions/volume_transactions.h"
 
 namespace rowan {
 
@@ -16,6 +17,7 @@ class VolumeTable {
   struct Attachment {
     std::unique_ptr<VolumeClient> client;
     std::unique_ptr<LiveFileSystem> file_system;  // Null while the volume is detached.
+    std::unique_ptr<VolumeTransactions> transactions;
   };
 
   struct RetainedVolume {
@@ -33,11 +35,12 @@ class VolumeTable {
   };
 
   struct Volume {
-    NodeMap GetNodeMap() const { return NodeMap(state.index, state.mounted_directory); }
+    NodeMap GetNodeMap() const { return NodeMap(state.index, state.mounted_directory, &views); }
 
     RetainedVolume state;
     RetainedRecord record;  // Of `state`.
     RetainedMemory memory;
+    ViewTable& views;
     Attachment attachment;
     // Set while the volume is being attached or detached.
     std::optional<Future<Status>> transition;
@@ -65,7 +68,11 @@ class VolumeTable {
   Task<Status> Shutdown();
 
   // `node` must be one that the mount has given to the kernel.
-  Volume& GetVolume(fuse_ino_t node) { return volumes_.at(NodeMap::GetVolumeIndex(node)); }
+  Volume& GetVolume(fuse_ino_t node) { return volumes_.at(GetIndex(node)); }
+  // Null unless `node` is in the view of a transaction, and the kernel may still have it.
+  ViewTable::View* FindView(fuse_ino_t node) {
+    return NodeMap::IsViewNode(node) ? views_.FindViewBySlot(NodeMap::GetViewSlot(node)) : nullptr;
+  }
   // The index that the volume has, or that AddVolume would give it now.
   uint32_t ChooseIndex(VolumeId id) const;
   // Returns the existing entry if there is one. It does not attach the volume.
@@ -74,6 +81,10 @@ class VolumeTable {
   Task<Status> AdvanceAttachment(Volume& volume);
 
  private:
+  uint32_t GetIndex(fuse_ino_t node) {
+    const ViewTable::View* const view = FindView(node);
+    return view != nullptr ? view->state.volume_index : NodeMap::GetVolumeIndex(node);
+  }
   Volume& InsertVolume(const RetainedVolume& state, std::optional<RetainedRecord> record = std::nullopt);
   std::vector<Volume*> ListAttachedVolumes();
   void StartTransition(Volume& volume, Task<Status> transition);
@@ -96,6 +107,7 @@ class VolumeTable {
   bool is_serving_ = false;
   // The volume whose gateway advice the pool follows.
   const Volume* balanced_volume_ = nullptr;
+  ViewTable views_;
   absl::node_hash_map<uint32_t, Volume> volumes_;  // By index.
   TaskGroup transitions_;
   TaskGroup sweeps_;

@@ -1,0 +1,53 @@
+# Transactions in a mount
+
+The servers give a transaction a range of inode numbers of its volume. This entry is about the rest: the path of its view, how a
+command reaches the mount, and what `transaction run` needs so that an unmodified program cannot publish a part.
+
+## The problem
+
+While a tool replaced the 50 tiles of one texture, 3 of 3 releases mixed old and new tiles, and after the tool was killed one had
+30 old and 20 new. No request tells a mount whether a program has finished, so the program's caller has to say it.
+
+## The view's path
+
+| Option | For | Against |
+|---|---|---|
+| `MOUNT/.transactions/ID` | Independent of renames | A Samba share of a subdirectory cannot reach it. `../lib` in a symlink is wrong. |
+| `DIRECTORY/.transactions/ID`, like `.snapshots` | Within every share that has the directory | Needs a virtual node per directory. `../../lib` silently names another file. It vanishes with the directory, in just the conflict whose data must stay. |
+| **`PARENT/.transaction-ID`** | `..` and relative symlinks are right, and there is no virtual node | A mount's root has no parent |
+
+The name resolves in every directory of the volume, which covers the root, a share of the directory itself and a removed parent.
+The kernel gives a directory one dentry, and moves it to wherever it was last looked up. So only the owner's lookup may use a new
+parent: another user could otherwise redirect the owner's `..`. Another user's lookup under the present parent succeeds, and the
+next request fails, because a failed lookup unhashes the dentry and breaks the owner's `getcwd`.
+
+A lookup of the name is answered from the lease on the root's permissions. Asking for the transaction's state instead would add a
+round trip to each of the three path walks of a replaced file.
+
+## Node ids
+
+A tagged inode has 64 bits, and a node id has room for 44 beside the volume's index. So a view gets a slot, in the bits of the index,
+and a flag. The first plan was one more index in the table of volumes. That table probes linearly, so removing a view would have
+changed the index of a later volume.
+
+A slot can be reused once the kernel has no inode of the view's root: every dentry and open file below pins it. Counting lookups against
+FORGET is inexact across a crash, but an invalidation of the root returns ENOENT exactly then. The table checks that whenever it has doubled.
+
+## Reaching the mount
+
+An ioctl on the directory, as for `release exec`. A client of its own would need a certificate that ordinary users lack, would not know
+the mount's floor, buffered writes or pending closes, and could claim any user id. An ioctl is also repeated by a successor, under the
+mutation journal, so a crash of the mount neither begins nor commits twice.
+
+The directory handle of `run` is the proof that it lives. One rule cleans up after a released handle, a cancelled begin and a restart:
+abort each transaction of this session that has no job, unless its commit has failed, in which case detach it from the session.
+
+## What can go wrong in a job
+
+| Hazard | Decision |
+|---|---|
+| `tool &` outlives the command | Wait for all descendants. Committing at the command's exit would publish a part. The cost is that a daemon blocks the commit. |
+| RELEASE is asynchronous, so a file looks open after its writer has exited | The commit waits while a RELEASE of the view is in progress, and 2 s for one to arrive, also from another host. Only a refusal pays that. |
+| A descriptor that has written nothing is unknown to the servers | The mount refuses. It knows no paths, so the command finds them in `/proc`. |
+| Another host moves the directory. The next lookup of its name makes the kernel detach the bind mount in every namespace, and the job's absolute paths lead to the live volume. | The job's processes have a tag, and the mount refuses their changes of the live volume while their mount table lacks the view. Watching the table from `run` is too late for the call that has caused the lookup. A read-only rest of the mount would break tools that write logs. |
+| A user namespace maps only the caller's ids | Accepted. A root mount could do the bind mount for the caller, but the caller needs `CAP_SYS_ADMIN` to enter any mount namespace. |

@@ -1,0 +1,63 @@
+// How a command asks its live mount to begin or end a transaction: by an ioctl on an open directory. So it needs no
+// configuration or certificate, the kernel names its user, and a successor of the mount repeats the request.
+#pragma once
+
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "base/codec.h"
+#include "base/status.h"
+
+namespace rowan {
+
+enum class TransactionAction : uint8_t { kBegin, kCommit, kAbort };
+
+struct TransactionCall {
+  TransactionAction action = TransactionAction::kBegin;
+  // For kCommit and kAbort, on any directory of the volume.
+  std::string view_name;
+  // For the kBegin of `transaction run`: the path that the view will cover. The transaction is then aborted when the
+  // ioctl's directory is closed, unless it has ended or its commit has been refused.
+  std::string covered_path;
+  bool is_by_job = false;  // For its kCommit.
+};
+
+struct TransactionReply {
+  ErrorCode error_code = ErrorCode::kOk;
+  std::string error_message;
+  // Of kBegin: the view's name, and its root's st_ino.
+  std::string view_name;
+  uint64_t view_node = 0;
+  // Of a kCommit that has failed: the transaction has not been aborted; a file is open for writing on this host.
+  bool is_kept = false;
+  bool has_local_writers = false;
+};
+
+// Has the encoded call, and then the encoded reply. An ioctl's argument has less than 16 KiB.
+struct TransactionBuffer {
+  uint32_t size = 0;
+  std::array<char, 16'000> bytes{};
+};
+
+inline constexpr unsigned kTransactionIoctl = _IOWR('r', 0xa2, TransactionBuffer);
+
+// A `message` that does not fit is cut off, and then cannot be decoded.
+TransactionBuffer EncodeBuffer(const auto& message) {
+  const std::string bytes = EncodeToString(message);
+  TransactionBuffer buffer;
+  buffer.size = static_cast<uint32_t>(bytes.copy(buffer.bytes.data(), buffer.bytes.size()));
+  return buffer;
+}
+
+template <typename Message>
+Result<Message> DecodeBuffer(const TransactionBuffer& buffer) {
+  return DecodeAnyFormat<Message>(
+      std::string_view(buffer.bytes.data(), std::min<size_t>(buffer.size, buffer.bytes.size())), nullptr,
+      UnknownFields::kSkip);
+}
+
+}  // namespace rowan
