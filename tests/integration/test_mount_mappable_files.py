@@ -181,7 +181,7 @@ def test_readers_share_a_file_and_a_writer_has_it_alone(mounts):
 
 
 def test_hosts_that_take_turns_see_each_others_stores(mounts):
-    (mounts[0] / NAME).write_bytes(bytes(PAGE))
+    (mounts[0] / NAME).write_bytes(bytes(4 * PAGE))
     for count in range(10):
         with map_file(mounts[count % 2] / NAME) as (_, mapping):
             assert mapping[0] == count
@@ -348,13 +348,17 @@ def test_copy_into_a_mappable_file_has_another_hosts_change_of_its_source(shots_
             assert os.pread(target.fileno(), length, 100) == expected
 
 
-def test_stores_to_appends_are_saved_beside_lookups(mounts):
-    path, record_bytes, record_count = mounts[0] / NAME, 16, 200
-    with open(path, "a+b", 0) as file, map_beyond_end(file, PAGE) as mapping, repeat_in_process(path.stat):
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["write-through", "write-back"])
+def test_stores_to_appends_are_saved_beside_lookups(shots_cluster, options):
+    """The lookup of a changing file may have an old size, with which the kernel would discard the stores."""
+    path, remote_path = (shots_cluster.mount("shots", *options).path / NAME for _ in range(2))
+    record_bytes, record_count = 16, 200
+    with open(path, "a+b", 0) as file, map_beyond_end(file, PAGE) as mapping:
         for offset in range(0, record_count * record_bytes, record_bytes):
             file.write(b"a" * record_bytes)
             mapping[offset:offset + record_bytes] = b"s" * record_bytes
-    assert (mounts[1] / NAME).read_bytes() == b"s" * record_count * record_bytes
+            os.close(os.open(path, os.O_PATH))
+    assert remote_path.read_bytes() == b"s" * record_count * record_bytes
 
 
 def test_large_appends_of_several_processes_stay_whole(mounts):

@@ -154,8 +154,8 @@ class Model:
         for field in ("mtime", "ctime"):
             self._check_time(target, (expected.inode, field), getattr(actual, field), getattr(expected, field))
         if stat.S_ISREG(expected.mode):
-            # A mount may count one block for a mapping's dirty pages, and buffered overwrites as new data.
-            min_bytes, max_bytes = count_data_bytes(expected_state.content), max(expected.allocated_bytes, 512)
+            # A mount may count buffered overwrites as new data.
+            min_bytes, max_bytes = count_data_bytes(expected_state.content), expected.allocated_bytes
             if self._may_have_buffered_writes(expected.inode):
                 max_bytes = max(max_bytes, expected.size + 511)
             assert min_bytes <= actual.allocated_bytes <= max_bytes, (
