@@ -58,8 +58,9 @@ class VolumeInode final : public TreeInode {
     }
     std::vector<Entry> entries;
     for (Result<Pointer>& inode : co_await RunAll(std::move(loads))) {
-      ROWAN_CO_RETURN_IF_ERROR(inode);
-      entries.push_back({std::move(page.entries[entries.size()].name), *std::move(inode)});
+      // An inode that has lost its xattrs must not keep its siblings from being copied.
+      if (inode.code() != ErrorCode::kIoError) ROWAN_CO_RETURN_IF_ERROR(inode);
+      entries.push_back({std::move(page.entries[entries.size()].name), std::move(inode)});
     }
     co_return entries;
   }

@@ -51,16 +51,9 @@ Task<DirectoryCache::SharedListing> DirectoryCache::GetListing(std::shared_ptr<V
   co_return co_await pending_listings_.at(key).Get();
 }
 
-void DirectoryCache::Clear() {
-  ++clear_count_;
-  listings_.Clear();
-}
-
 Task<> DirectoryCache::Fetch(std::shared_ptr<ViewReader> reader, InodeId directory) {
-  const uint64_t clear_count = clear_count_;
   auto page =
       co_await reader->RunQuery(ReadDirectoryQuery{.directory = directory, .max_entry_count = kFirstPageEntryCount});
-  if (clear_count != clear_count_) co_return co_await Fetch(std::move(reader), directory);
   const Key key{reader->view(), directory};
   const Future<SharedListing> fetched = std::move(pending_listings_.extract(key).mapped());
   if (!page.ok()) co_return fetched.Set(page.status());

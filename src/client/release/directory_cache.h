@@ -32,8 +32,6 @@ class DirectoryCache {
   // Some of the entries that follow `after_cookie`; none only at the end of the directory.
   Task<Result<Entries>> List(std::shared_ptr<ViewReader> reader, InodeId directory, uint64_t after_cookie,
                              uint32_t max_entry_count);
-  // The fetches in progress are repeated.
-  void Clear();
 
  private:
   struct Listing {
@@ -52,7 +50,6 @@ class DirectoryCache {
   LruCache<Key, std::shared_ptr<const Listing>> listings_;
   // A fetch is shared by all that wait for it, and continues if they are cancelled.
   absl::flat_hash_map<Key, Future<SharedListing>> pending_listings_;
-  uint64_t clear_count_ = 0;
   TaskGroup fetches_;
 };
 

@@ -35,7 +35,6 @@ struct CallerCredentials {
   uid_t user_id = 0;  // For file systems.
   std::vector<uint64_t> group_ids;
   uint64_t capabilities = 0;
-  bool has_no_new_privileges = false;
 };
 
 struct EntryName {

@@ -41,7 +41,7 @@ std::optional<CallerCredentials> ProcInspector::FindCredentials(pid_t thread_id)
   const std::vector<uint64_t> effective = ParseStatusField(status, "CapEff", 16);
   if (user_ids.empty() || effective.empty()) return std::nullopt;
   return CallerCredentials{static_cast<uid_t>(user_ids.back()), ParseStatusField(status, "Groups", 10),
-                           effective.front(), ParseStatusField(status, "NoNewPrivs", 10) == std::vector<uint64_t>{1}};
+                           effective.front()};
 }
 
 bool ProcInspector::AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) {

@@ -369,8 +369,10 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
     for (const StoredPair& row : ListImportRows(volume, operation.path)) {
       const auto other = DecodeStored<ImportMark>(volume.store(), row.value);
       // The session of a killed import lasts for a minute, and its repetition must not wait for that.
-      // Release 0.3 names no source, and repeats any of its imports on that host.
-      const bool is_repeated = other.source_path == mark.source_path && other.host_name == mark.host_name;
+      // Rowan 0.3 named no source. Its imports may still be running until feature version 5.
+      const bool is_outdated = other.source_path.empty() && context.feature_version >= kFeatureVersion5;
+      const bool is_repeated =
+          (is_outdated || other.source_path == mark.source_path) && other.host_name == mark.host_name;
       const bool is_over = other.session == mark.session || !LoadSession(volume, other.session).exists();
       // An import takes over the marks that have ended when it begins. One that fails later may have overwritten
       // files that this one has copied already.

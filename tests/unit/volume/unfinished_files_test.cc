@@ -151,6 +151,17 @@ TEST_F(UnfinishedFilesTest, RunningImportFromBeforeTheUpgradeKeepsItsMark) {
   EXPECT_EQ(Hold().message, R"(host "host-a" is still importing "/")");
 }
 
+TEST_F(UnfinishedFilesTest, RepeatedImportEndsAMarkWithoutASource) {
+  feature_version = kFeatureVersion3;
+  ASSERT_TRUE(Mutate(MarkImport{"/"}).ok());
+  feature_version = kFeatureVersion5;
+  const SessionId importer = OpenWriter("host-a");
+  for (const bool is_finished : {false, true}) {
+    ASSERT_TRUE(Mutate(MarkImport{"/", is_finished, "/textures"}, importer).ok());
+  }
+  EXPECT_TRUE(ListFiles().empty());
+}
+
 TEST_F(UnfinishedFilesTest, AcceptingAPathEndsTheMarksOfAllItsImports) {
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}, OpenWriter("host-b")).ok());
