@@ -156,10 +156,6 @@ bool GroupRunner::IsSpaceLow() const {
   return core_->is_leader() && core_->replicator().IsQuorumSpaceLow(host_.condition.is_space_low);
 }
 
-bool GroupRunner::HasQuorumReportedLowSpace() const {
-  return core_->is_leader() && core_->replicator().HasQuorumReportedLowSpace(host_.condition.is_space_low);
-}
-
 Term GroupRunner::GetLeaderTerm() const {
   return core_->is_leader() && state_->applied.term == core_->term() ? core_->term() : Term();
 }

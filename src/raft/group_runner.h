@@ -52,7 +52,6 @@ class GroupRunner : public RaftGroup {
   Task<Status> RunReads(std::function<void()> read) override;
   Task<> PreloadRecords(std::function<void()> read) override;
   bool IsSpaceLow() const override;
-  bool HasQuorumReportedLowSpace() const override;
   Term GetLeaderTerm() const override;
   Duration GetPredecessorSilence() const override { return core_->predecessor_silence(); }
   WaitQueue& leadership_changed() override { return leadership_changed_; }

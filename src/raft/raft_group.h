@@ -35,8 +35,6 @@ class RaftGroup {
   // True on a leader that cannot commit without a member whose disk is nearly full. The caller then proposes only
   // commands that free space.
   virtual bool IsSpaceLow() const = 0;
-  // True on a leader if the disks of a quorum are nearly full. Unlike IsSpaceLow, it counts no silent member as full.
-  virtual bool HasQuorumReportedLowSpace() const = 0;
 
   // The current term if this member leads and has applied an entry of that term; otherwise Term().
   virtual Term GetLeaderTerm() const = 0;

@@ -259,14 +259,6 @@ bool Replicator::IsQuorumSpaceLow(bool is_own_space_low) const {
   });
 }
 
-bool Replicator::HasQuorumReportedLowSpace(bool is_own_space_low) const {
-  return HasQuorum(log_.membership(), [&](const Replica& voter) {
-    if (voter.node == self_) return is_own_space_low;
-    const Follower& follower = *FindFollower(voter.node);
-    return follower.is_space_low && now_ - follower.response_time < kMaxSilenceOfVoterWithSpace;
-  });
-}
-
 bool Replicator::IsStoreRedundant(NodeId node) const {
   // A member with a new disk counts too, because it gets its vote back only by a commit that may need `node`.
   const auto has_current_store = [&](const Replica& member) {

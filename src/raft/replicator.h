@@ -47,8 +47,6 @@ class Replicator {
   Fitness GetFitness(NodeId node) const;
   // True if a commit needs a voter whose disk is nearly full, because too few of the others are running.
   bool IsQuorumSpaceLow(bool is_own_space_low) const;
-  // As RaftGroup::HasQuorumReportedLowSpace.
-  bool HasQuorumReportedLowSpace(bool is_own_space_low) const;
   // True if a quorum without `node` is caught up and has stores. Requires that the leader has one. A receiver of a
   // snapshot does not count, because it may have deleted its store since its last response.
   bool IsStoreRedundant(NodeId node) const;

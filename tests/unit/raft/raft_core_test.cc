@@ -187,14 +187,12 @@ TEST(RaftCoreTest, LeaderThatLacksRecordsSendsNoSnapshotToAFullDisk) {
   EXPECT_TRUE(cluster.GetCore(1).replicator().IsStoreRedundant(NodeId(3)));
 }
 
-TEST(RaftCoreTest, SilentMemberHasNotReportedLowSpace) {
+TEST(RaftCoreTest, SilentMemberCountsAsHavingNoSpace) {
   CoreCluster cluster(3);
   cluster.Connect({1, 2});
   TickWithFullDisks(cluster, {2}, 6s);
   ASSERT_TRUE(cluster.GetCore(1).is_leader());
   EXPECT_TRUE(cluster.GetCore(1).replicator().IsQuorumSpaceLow(/*is_own_space_low=*/false));
-  EXPECT_FALSE(cluster.GetCore(1).replicator().HasQuorumReportedLowSpace(/*is_own_space_low=*/false));
-  EXPECT_TRUE(cluster.GetCore(1).replicator().HasQuorumReportedLowSpace(/*is_own_space_low=*/true));
 }
 
 TEST(RaftCoreTest, UnfitLeaderStaysIfAllMembersAreUnfit) {
