@@ -29,8 +29,8 @@ and later saves then fail at once until the background write succeeds. `Volatile
 **Cost.** A live volume's version rises with any host's change, so a dead state disk soon fails all uncached calls on a busy volume. A
 stalled one delays the write of a mapping's dirty pages, which the limit of 200 ms used to hide.
 
-**One flush per save.** With both copies written for every save, a takeover of 300 buffered files on a disk with flushes of 1 s exceeded its
-test's 60 s. A volume's floor now overwrites only the older copy, and the reader takes the higher floor, so the record needs no sequence.
+**One flush per save.** With both copies written for every save, the next save queued behind the second flush. (Halving that did not fix
+[the slow writes after a takeover](bugs/floors/slow-writes-after-takeover.md).) A volume's floor now overwrites only the older copy, and the reader takes the higher floor, so the record needs no sequence.
 Opening and closing a session write both, so 0.4, which reads only the first, finds the floor after an unmount. A new process begins with the
 first copy, whichever is older: if a crash tears exactly that write, of less than one sector, the floor is that of the save before.
 
