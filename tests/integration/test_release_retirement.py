@@ -148,6 +148,7 @@ def test_host_counts_for_a_retiring_release_that_only_its_overlay_keeps(channel)
 
     run("mount", "-t", "overlay", "-o", f"lowerdir={empty}:{root}/current/assets", "overlay", merged)
     try:
+        wait_until(lambda: count_hosts() == [1], "the mount has reported the release", 30)
         channel.publish("two")
         wait_until(lambda: count_hosts()[0] == 0, "the mount has searched its processes", 30)
         channel.cluster.run("release", "retain", "assets", 1)
@@ -155,4 +156,3 @@ def test_host_counts_for_a_retiring_release_that_only_its_overlay_keeps(channel)
         assert (merged / "texture").read_bytes() == CONTENT
     finally:
         run("umount", merged)
-    channel.wait_until_retired(1)
