@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+from pathlib import Path
 
 import pytest
 
@@ -127,6 +128,24 @@ def test_old_host_cannot_change_a_file_that_a_new_host_has_mapped(create_cluster
         with expect_errno(errno.EBUSY):
             old_file.write(b"old")
         assert mapping[:3] == b"new"
+
+
+def test_old_host_sees_a_transaction_at_its_commit_and_cannot_bypass_it(old_cluster):
+    cluster = old_cluster
+    old_mount = cluster.mount("assets").path
+    (old_mount / "wood").mkdir()
+    (old_mount / "wood/tile").write_text("old")
+    for phase in iterate_upgrade_phases(cluster):
+        result = cluster.run("volume", "set", "assets", "--transactions", "required", check=False)
+        assert result.returncode == 0 if phase == "confirmed" else "rowan cluster upgrade" in result.stderr
+    view = Path(cluster.run("transaction", "begin", cluster.mount("assets").path / "wood").stdout.strip())
+    (view / "tile").write_text("new")
+    (view / "added").write_text("new")
+    assert {path.name: path.read_text() for path in (old_mount / "wood").iterdir()} == {"tile": "old"}
+    cluster.run("transaction", "commit", view)
+    assert {path.name: path.read_text() for path in (old_mount / "wood").iterdir()} == {"tile": "new", "added": "new"}
+    with expect_errno(errno.EROFS):
+        (old_mount / "wood/tile").write_text("bypass")
 
 
 def test_old_programs_work_on_a_cluster_that_this_build_has_created(create_cluster, old_release, tmp_path):
