@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxReadCount = 32;
 // About the validation that an inspection saves. An execve on an old kernel waits this long once.
 constexpr Duration kLockTimeout = 5ms;
+// For an inspection that only saves a validation, in case a kernel's release does not tell its locking.
+constexpr Duration kOptionalInspectionTimeout = 100ms;
 // An execve may need a notification, which needs a worker too. So the inspections that wait for an execve may occupy
 // only half of the runtime's workers.
 constexpr size_t kMaxInspectionCount = 32;
@@ -48,10 +50,11 @@ std::shared_ptr<pid_t> AdmitInspection(pid_t thread_id) {
 }
 
 template <typename T>
-Task<T> InspectDuringPathWalk(PosixRuntime& runtime, pid_t thread_id, T (*inspect)(pid_t)) {
+Task<T> InspectDuringPathWalk(PosixRuntime& runtime, pid_t thread_id, T (*inspect)(pid_t),
+                              Duration timeout = kLockTimeout) {
   const auto permit = AdmitInspection(thread_id);
   if (!permit) co_return T();
-  co_return co_await CallOnWorker(runtime, kLockTimeout, [permit, inspect] { return inspect(*permit); });
+  co_return co_await CallOnWorker(runtime, timeout, [permit, inspect] { return inspect(*permit); });
 }
 
 RequestOrigin ReadRequestOrigin(pid_t thread_id) {
@@ -109,7 +112,10 @@ Task<SystemCall> ProcInspector::FindSystemCall(pid_t thread_id, WaitingRequest r
   if (request == WaitingRequest::kTransfer && HasLateExecLock()) {
     if (const std::optional<SystemCall> call = TryReadTransferCall(thread_id)) co_return *call;
   }
-  if (request == WaitingRequest::kOptionalPathWalk && !HasLateExecLock()) co_return SystemCall();
+  if (request == WaitingRequest::kOptionalPathWalk) {
+    if (!HasLateExecLock()) co_return SystemCall();
+    co_return co_await InspectDuringPathWalk(runtime_, thread_id, ReadSystemCall, kOptionalInspectionTimeout);
+  }
   if (request == WaitingRequest::kPathWalk && !HasLateExecLock()) {
     co_return co_await InspectDuringPathWalk(runtime_, thread_id, ReadSystemCall);
   }

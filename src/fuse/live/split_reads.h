@@ -27,7 +27,6 @@ class SplitReads {
   void ExpectUnknownFirstParts() { has_unknown_first_parts_ = true; }
 
  private:
-  // The thread and the handle. Threads outside this process's namespace have id 0, and are told apart by offset.
   using Key = std::pair<pid_t, uint64_t>;  // A thread and a handle.
   struct AnsweredPart {
     size_t length = 0;
