@@ -21,12 +21,13 @@ std::string ReadFirstLine(const std::filesystem::path& path) {
   return line;
 }
 
-// Both drivers ask the host at each reading. That of Hyper-V extrapolates from a counter of the guest.
+// The drivers of KVM and VMware ask the host at each reading. That of Hyper-V extrapolates from the host's last
+// message, which the host also sends when it resumes the guest.
 std::optional<std::string> FindClockDevice() {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/sys/class/ptp", error)) {
     const std::string name = ReadFirstLine(entry.path() / "clock_name");
-    if (name == "KVM virtual PTP" || name == "ptp_vmw") return "/dev" / entry.path().filename();
+    if (name == "KVM virtual PTP" || name == "ptp_vmw" || name == "hyperv") return "/dev" / entry.path().filename();
   }
   return std::nullopt;
 }
@@ -38,6 +39,14 @@ std::optional<WallTime> ReadClockDevice(int descriptor) {
 }
 
 }  // namespace
+
+bool IsVirtualMachine() {
+  std::ifstream processors("/proc/cpuinfo");
+  for (std::string line; std::getline(processors, line);) {
+    if (line.starts_with("flags")) return line.find(" hypervisor") != std::string::npos;
+  }
+  return false;
+}
 
 HypervisorClock OpenHypervisorClock() {
   const std::optional<std::string> path = FindClockDevice();

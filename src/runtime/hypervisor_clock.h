@@ -12,8 +12,10 @@ namespace rowan {
 // Returns nothing if the clock cannot be read at the moment.
 using HypervisorClock = std::function<std::optional<WallTime>()>;
 
-// Null unless KVM or VMware offers its clock as a PTP device that this process may read.
+// Null unless KVM, VMware or Hyper-V offers its clock as a PTP device that this process may read.
 // The packages load the driver (deploy/systemd/rowan-clock.service).
 HypervisorClock OpenHypervisorClock();
+// By the processor's flags, so only on x86.
+bool IsVirtualMachine();
 
 }  // namespace rowan

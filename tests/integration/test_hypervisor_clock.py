@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from harness import wait_until
 from mount_support import run
 
 # A preloaded mock of a KVM guest. It has the PTP device DIRECTORY/ptp/null, which is /dev/null, and its CLOCK_BOOTTIME
@@ -21,6 +22,7 @@ MOCK_GUEST_SOURCE = r"""
 #define CALL_NEXT(name, ...) ((typeof(name)*)dlsym(RTLD_NEXT, #name))(__VA_ARGS__)
 
 static const char* redirect_path(const char* path) {
+  if (strcmp(path, "/proc/cpuinfo") == 0) return DIRECTORY "/cpuinfo";
   if (strcmp(path, "/sys/class/ptp") == 0) return DIRECTORY "/ptp";
   return strcmp(path, "/sys/class/ptp/null/clock_name") == 0 ? DIRECTORY "/ptp/null/clock_name" : path;
 }
@@ -42,14 +44,30 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
-@pytest.mark.parametrize("clock_name", ["KVM virtual PTP", pytest.param("another clock", marks=pytest.mark.xfail(
-    reason="KB18: a paused guest without a hypervisor's clock uses an expired lease", raises=AssertionError,
-    strict=False))])
-def test_lease_expires_while_the_machine_is_paused(shots_cluster, tmp_path, monkeypatch, clock_name):
-    (tmp_path / "ptp/null").mkdir(parents=True)
-    (tmp_path / "ptp/null/clock_name").write_text(f"{clock_name}\n")
-    run("gcc", "-shared", "-fPIC", f'-DDIRECTORY="{tmp_path}"', "-o", tmp_path / "guest.so", "-xc", "-",
+def build_mock_guest(directory, clock_name):
+    (directory / "ptp/null").mkdir(parents=True)
+    (directory / "ptp/null/clock_name").write_text(f"{clock_name}\n")
+    (directory / "cpuinfo").write_text("flags\t\t: fpu hypervisor\n")
+    run("gcc", "-shared", "-fPIC", f'-DDIRECTORY="{directory}"', "-o", directory / "guest.so", "-xc", "-",
         input=MOCK_GUEST_SOURCE, text=True)
+
+
+@pytest.mark.parametrize("clock_name, options, expected_count", [
+    ("another clock", [], 1), ("another clock", ["--no-leases"], 0), ("hyperv", [], 0)])
+def test_status_counts_virtual_hosts_that_use_leases_without_a_clock(shots_cluster, tmp_path, monkeypatch, clock_name,
+                                                                     options, expected_count):
+    build_mock_guest(tmp_path, clock_name)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "guest.so"))
+        mount = shots_cluster.mount("shots", *options)
+    (mount.path / "file").touch()
+    wait_until(lambda: len(shots_cluster.run_json("status")["hosts_without_clock"]) == expected_count)
+    assert ("without a hypervisor's clock: 1" in shots_cluster.run("status").stdout) == (expected_count == 1)
+
+
+@pytest.mark.parametrize("clock_name", ["KVM virtual PTP", "hyperv"])
+def test_lease_expires_while_the_machine_is_paused(shots_cluster, tmp_path, monkeypatch, clock_name):
+    build_mock_guest(tmp_path, clock_name)
     writer = shots_cluster.mount("shots", "--gateway", "gateway-1")
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(tmp_path / "guest.so"))

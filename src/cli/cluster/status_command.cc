@@ -8,6 +8,7 @@
 #include "cli/volumes/volume_space.h"
 #include "monitor/status_json.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/host_clocks.h"
 
 namespace rowan {
 namespace {
@@ -34,7 +35,33 @@ std::string FormatVerdict(const ClusterStatus& status) {
   return notices + (status.is_healthy ? "The cluster is healthy." : "The cluster needs attention:" + problems);
 }
 
-std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version) {
+// It omits the hosts of a server that does not answer.
+Task<std::set<std::string>> ListHostsWithoutClock(RpcClient& rpc_client, const ClusterStatus& status) {
+  constexpr Duration kListTimeout = 1s;
+  std::vector<Task<Result<HostsWithoutClock>>> calls;
+  const ListHostsWithoutClockRequest request;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.info.is_live || (node.info.kind != NodeKind::kGateway && node.info.kind != NodeKind::kSite)) continue;
+    calls.push_back(rpc_client.Call(node.info.address, request, kListTimeout));
+  }
+  std::set<std::string> host_names;
+  for (Result<HostsWithoutClock>& hosts : co_await RunAll(std::move(calls))) {
+    if (hosts.ok()) host_names.merge(hosts->host_names);
+  }
+  co_return host_names;
+}
+
+std::string FormatHostsWithoutClock(const std::set<std::string>& host_names) {
+  if (host_names.empty()) return "";
+  return fmt::format(
+      "Virtual hosts without a hypervisor's clock: {}, such as {:?}. If one may be paused, load its PTP driver or "
+      "mount "
+      "with --no-leases.\n",
+      host_names.size(), *host_names.begin());
+}
+
+std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version,
+                         const std::set<std::string>& hosts_without_clock) {
   Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "VERSION", "USED"}};
   for (const NodeStatus& node : status.nodes) {
     const NodeReport& report = node.report;
@@ -52,7 +79,8 @@ std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_ver
   return fmt::format(
       "{}\n\n{}\n\nThe feature version is {}.\nThe stores use {} of {}, and have room for {} of new data.\n{}",
       FormatTable(nodes), FormatTable(groups), feature_version, FormatSize(status.used_bytes),
-      FormatSize(status.capacity_bytes), FormatSize(status.available_bytes), FormatVerdict(status));
+      FormatSize(status.capacity_bytes), FormatSize(status.available_bytes),
+      FormatHostsWithoutClock(hosts_without_clock) + FormatVerdict(status));
 }
 
 // The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
@@ -86,7 +114,10 @@ Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments)
   const FeatureVersion feature_version = admin->topology().feature_version;
   Json json = ConvertToJson(status);
   json["feature_version"] = feature_version.value();
-  PrintResult(options, json, FormatStatus(status, feature_version));
+  const std::set<std::string> hosts_without_clock =
+      admin->runtime().Run(ListHostsWithoutClock(*admin->connection().rpc_client, status));
+  json["hosts_without_clock"] = hosts_without_clock;
+  PrintResult(options, json, FormatStatus(status, feature_version, hosts_without_clock));
   WarnOfCertificateExpiry(*admin);
   if (!arguments.requires_health || status.problems.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy: {}", status.problems.front());

@@ -16,6 +16,7 @@
 #include "fuse/supervisor/resource_limits.h"
 #include "fuse/supervisor/supervisor_link.h"
 #include "node/config_fields.h"
+#include "rpc/schema/host_clocks.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -28,6 +29,23 @@ Result<std::unique_ptr<ClusterConnection>> CreateConnection(const ClientConfig& 
   if (connection.code() != ErrorCode::kBusy) return connection;
   return MakeError(ErrorCode::kBusy, "another process already serves {:?}, or uses the state directory {:?}",
                    target_path, state_directory);
+}
+
+// Errors are ignored, because a report only informs `rowan status`. A server of 0.4 does not know the method.
+Task<> SendMissingClockReports(ServerPool& pool) {
+  constexpr Duration kReportTimeout = 5s;
+  while (true) {
+    std::ignore = co_await pool.rpc_client().Call(pool.current_address(), ReportMissingClockRequest{}, kReportTimeout);
+    co_await pool.runtime().Sleep(kMissingClockReportInterval);
+  }
+}
+
+Task<Status> RunWithClockReports(ServerPool& pool, Task<Status> service) {
+  TaskGroup reports;
+  if (pool.options().uses_leases && !pool.options().hypervisor_clock && IsVirtualMachine()) {
+    reports.Spawn(SendMissingClockReports(pool));
+  }
+  co_return co_await service;
 }
 
 class ClientRunner {
@@ -90,7 +108,7 @@ class ClientRunner {
     if (service_.source_name == kAllVolumesSource && !state_directory_.empty()) {
       reservation.Spawn(ReserveStateSpace(connection->runtime->disk()));
     }
-    return connection->runtime->Run(run(*connection->runtime, *pool));
+    return connection->runtime->Run(RunWithClockReports(*pool, run(*connection->runtime, *pool)));
   }
 
   Status ServeMount(SupervisorLink& supervisor) {

@@ -15,7 +15,7 @@ constexpr Duration kRefreshTimeout = 500ms;
 // kFreeRefreshDuration draws on its inode's budget, which regains a twentieth of the time that passes.
 constexpr Duration kFreeRefreshDuration = 10ms;
 constexpr Duration kDelayBudget = 4s;
-constexpr int kDelayRepaymentFactor = 20;
+constexpr int kBudgetRefillFactor = 20;
 constexpr size_t kMaxDelayedInodeCount = 4096;
 constexpr size_t kMaxRefreshCount = 256;
 constexpr Duration kMinRetryDelay = 1ms;
@@ -66,7 +66,7 @@ InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_lea
       uses_leases_(uses_leases),
       update_kernel_(std::move(update_kernel)),
       session_(client.session()),
-      repayment_times_(kMaxDelayedInodeCount),
+      budget_reset_times_(kMaxDelayedInodeCount),
       refresh_slots_(kMaxRefreshCount) {}
 
 void InodeWatcher::Start() {
@@ -312,16 +312,16 @@ Task<> InodeWatcher::WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_
   const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
   for (const auto& [inode, request_count] : requests) {
     const TimePoint free_end_time = runtime_.Now() + kFreeRefreshDuration;
-    const TimePoint* const known_time = repayment_times_.Find(inode->inode);
-    const TimePoint repayment_time = known_time != nullptr ? std::max(*known_time, free_end_time) : free_end_time;
+    const TimePoint* const known_time = budget_reset_times_.Find(inode->inode);
+    const TimePoint budget_reset_time = known_time != nullptr ? std::max(*known_time, free_end_time) : free_end_time;
     const Duration budget =
-        std::max(kDelayBudget - (repayment_time - free_end_time) / kDelayRepaymentFactor, Duration());
+        std::max(kDelayBudget - (budget_reset_time - free_end_time) / kBudgetRefillFactor, Duration());
     if (budget < kFreeRefreshDuration) continue;
     while (inode->satisfied_request_count < request_count && !inode->handles.empty() &&
            co_await WaitUntil(runtime_, inode->changed, std::min(deadline, free_end_time + budget))) {
     }
     if (const Duration delay = runtime_.Now() - free_end_time; delay > Duration::zero()) {
-      repayment_times_.Insert(inode->inode, repayment_time + kDelayRepaymentFactor * std::min(delay, budget));
+      budget_reset_times_.Insert(inode->inode, budget_reset_time + kBudgetRefillFactor * std::min(delay, budget));
     }
     if (runtime_.Now() >= deadline) co_return;
   }

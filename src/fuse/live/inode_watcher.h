@@ -132,7 +132,7 @@ class InodeWatcher final : public ExternalCache {
   std::set<InodeId> uncovered_inodes_;
   std::vector<SharedInode> returned_inodes_;
   InodeId last_checked_inode_;
-  LruCache<InodeId, TimePoint> repayment_times_;  // When the inode has its whole budget for slow refreshes again.
+  LruCache<InodeId, TimePoint> budget_reset_times_;  // When the inode has its whole budget for slow refreshes again.
   Semaphore refresh_slots_;
   TaskGroup refreshes_;
   TaskGroup sweep_;
