@@ -105,7 +105,8 @@ const Status& internal::GetPlainStatus(ErrorCode code) {
   return kStatuses[static_cast<uint8_t>(code)];
 }
 
-Status MakeSystemError(int error_number, std::string_view context) {
+// UBSan checks the category's vtable through a pipe, and so reports an invalid one whenever descriptors are exhausted.
+[[clang::no_sanitize("vptr")]] Status MakeSystemError(int error_number, std::string_view context) {
   const auto* found = std::ranges::find(kErrors, error_number, &ErrorDescription::error_number);
   const ErrorCode code = found != kErrors.end() && error_number != 0 ? found->code : ErrorCode::kIoError;
   return MakeError(code, "{}: {}", context, std::generic_category().message(error_number));

@@ -1,7 +1,10 @@
-# The first writes after a takeover are slow on a slow state disk
+# The first writes after a takeover were slow on a slow state disk
 
 - **Symptom:** After a takeover, 100 threads wrote once to each of 300 open files. With flushes of 1 s that took 72 s, against 6 s before
-  the takeover. With flushes of 1 ms it took 7 s, against 0.2 s. All data was right. The machine's load was about 150.
-- **Cause:** Not traced. Something in the successor lets only a few first writes run at a time. It did so before floors
-  [failed closed](../../floors.md), when a wait for a flush ended after 200 ms. One flush per save did not bring it below 60 s.
-- **Test:** `test_takeover_saves_buffered_writes_with_a_slow_state_disk` allows 60 s for these writes, and exceeds that on such a machine.
+  the takeover. All data was right. The machine's load was about 150.
+- **Cause:** A successor updates the kernel's permissions of every open file, and did so for 4 files at a time. Each update's query waits for a
+  flush of the floor, which the other writes keep raising: 300 / 4 x 1 s. Before floors [failed closed](../../floors.md), that wait ended after 200 ms.
+- **Wrong guess:** That the two flushes per save were the cause. One flush per save did not bring it below 60 s.
+- **Fix:** 16 updates at a time. Fetching the answer before taking a thread would remove the bound, but would widen the time in which
+  that answer's size can become outdated.
+- **Test:** `test_takeover_saves_buffered_writes_with_a_slow_state_disk` exceeded its 60 s without the fix, and passed with it in a simultaneous run.
