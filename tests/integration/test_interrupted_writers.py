@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -326,3 +327,13 @@ def test_publish_stops_a_writer_that_reopens_its_file_at_once(assets_cluster):
         is_stopping.set()
         writer.join()
     assert (assets_cluster.mount_release("assets").path / "current/assets/checkpoint").read_text() == "header, body"
+
+
+@requires_root
+@pytest.mark.xfail(reason="release-3: the process connector exists only in the host's network namespace",
+                   raises=AssertionError)
+def test_terminated_mapper_is_noticed_without_pidfd_status_in_a_network_namespace(assets_cluster, tmp_path):
+    # Such a mount could not reach the cluster, so only its netlink sockets are refused.
+    use_old_pidfds(assets_cluster, tmp_path, "-DREFUSES_CONNECTOR")
+    kill_mapper_without_dirty_pages(assets_cluster.mount("assets"), signal.SIGTERM)
+    check_causes(assets_cluster, {"/texture-shm": "writer-killed"})

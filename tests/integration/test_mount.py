@@ -366,3 +366,20 @@ def test_size_of_a_busy_file_is_fresh_at_every_open(mounts):
             os.write(descriptor, b"x")
             assert os.lseek(descriptor, 0, os.SEEK_CUR) == size + 1
             os.close(descriptor)
+
+
+@pytest.mark.parametrize("is_remote", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="KB43: an O_PATH descriptor of a file that another host has removed gives ESTALE", raises=AssertionError))])
+def test_path_descriptor_outlives_removal(cluster, is_remote):
+    path = cluster.mount("shots").path
+    remover_path = cluster.mount("shots").path if is_remote else path
+    (path / "scene").write_bytes(b"scene")
+    descriptor = os.open(path / "scene", os.O_PATH)
+    try:
+        inode_count = os.statvfs(path).f_files
+        (remover_path / "scene").unlink()
+        wait_until(lambda: os.statvfs(path).f_files < inode_count, "the volume has reclaimed the inode")
+        assert os.path.exists(f"/proc/self/fd/{descriptor}")
+        assert (os.fstat(descriptor).st_nlink, os.fstat(descriptor).st_size) == (0, 5)
+    finally:
+        os.close(descriptor)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from harness.processes import find_pid_file_owner
 from mount_support import MIB, requires_root, start_python, try_lock
 from page_cache_support import is_waiting_for_page, list_wait_channels, pause_nodes
 
@@ -174,3 +175,54 @@ def test_killed_takeover_returns_mount_to_old_supervisor(cluster):
     assert_holder_is_intact(holder, other_mount.path / "lock")
     assert mount.find_supervisor_pid() == supervisor_pid
     mount.start()
+
+
+# Writes once before a line of input, and once after it.
+WRITER = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+os.write(descriptor, b"first")
+os.fsync(descriptor)
+print(flush=True)
+input()
+os.write(descriptor, b"second")
+print(flush=True)
+input()
+"""
+
+
+def becomes_true(predicate):
+    with contextlib.suppress(TimeoutError):
+        return wait_until(predicate, timeout=6)
+    return False
+
+
+def unmount_with_buffered_write(cluster):
+    """Returns the mount after its processes have exited, or 18 s have passed. The gateway stays down."""
+    mount = cluster.mount("shots", "--write-back", "--io-timeout", 0)
+    writer = start_python(WRITER, mount.path / "frame")
+    writer.stdout.readline()
+    cluster.kill_nodes("gateway-0")
+    writer.stdin.write("\n")
+    becomes_true(lambda: "pipe" in Path(f"/proc/{writer.pid}/wchan").read_text() and writer.stdout.readline())
+    writer.send_signal(signal.SIGKILL)
+    writer.wait()
+    subprocess.run(["umount", "--no-canonicalize", mount.path], check=True)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: find_pid_file_owner(mount.pid_file) is None, timeout=18)
+    return mount
+
+
+@requires_root
+@pytest.mark.xfail(reason="mount-20: unsaved writes keep the processes after umount", raises=AssertionError,
+                   strict=False)
+def test_processes_exit_after_unmount_in_outage(cluster):
+    assert find_pid_file_owner(unmount_with_buffered_write(cluster).pid_file) is None
+
+
+@requires_root
+def test_unmounted_server_saves_its_buffered_write_after_an_outage(cluster):
+    mount = unmount_with_buffered_write(cluster)
+    cluster.start_node("gateway-0")
+    wait_until(lambda: find_pid_file_owner(mount.pid_file) is None, "the server has exited")
+    assert (cluster.mount("shots").path / "frame").read_bytes().endswith(b"second")

@@ -2,11 +2,13 @@
 
 import os
 import random
+import subprocess
 
 import nbd
 import pytest
 
-from mount_support import MIB, run
+from mount_support import MIB, requires_root, run
+from page_cache_support import PAGE
 
 SIZE = 6 * MIB
 # (offset, length): inside a sector, across sectors, blocks and chunks, twice in one block, and at the end.
@@ -92,3 +94,15 @@ def test_copies_from_every_kind_of_mount_are_complete(cluster, tmp_path):
     with open(buffered_path, "wb", 0) as file:
         write_sparse_file(file)
         assert list_wrong_copies(commands, buffered_path, expected, tmp_path) == []
+
+
+@requires_root
+@pytest.mark.xfail(reason="read10-6: the kernel refuses a write that starts beyond `ulimit -f` without a request",
+                   raises=AssertionError)
+def test_sparse_copy_beyond_the_file_size_limit_marks_the_file(shots_cluster):
+    source = shots_cluster.root / "sparse"
+    source.write_bytes(b"x" * PAGE + bytes(2 * MIB) + b"y" * PAGE)
+    command = ["prlimit", f"--fsize={MIB}", "dd", f"if={source}", "of=image", f"bs={PAGE}", "conv=sparse"]
+    if subprocess.run(command, cwd=shots_cluster.mount("shots").path, restore_signals=False).returncode != 1:
+        pytest.fail("the copy has not failed with an error")
+    assert shots_cluster.run("release", "publish", "shots", check=False).returncode != 0

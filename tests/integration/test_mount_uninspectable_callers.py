@@ -1,4 +1,4 @@
-"""Names, quotas and locks after a restart of the mount, or for callers that it cannot inspect."""
+"""Files and directories for callers that the mount cannot inspect."""
 
 import errno
 import os

@@ -1,4 +1,4 @@
-"""Expected failures: known issues that need a fault of a server.
+"""The space that a release keeps.
 
 Only the last statement of a test asserts, so that a failed setup does not count as the expected failure.
 """
