@@ -61,6 +61,14 @@ that it no longer uses what was unlinked up to a version (I14). `TransactionTabl
 The request to commit is a mutation, and its outcome is a query. A request without a sequence number would be simpler,
 but its delayed duplicate could commit what the user has half changed after a refusal.
 
+## Measurements
+
+All on a machine with three to five runnable processes per core, so only the ratios mean much. Writing
+1,000 files by temporary name and rename took 10.7 to 19.8 s in a transaction and 10.7 to 19.9 s outside, alternately,
+in 7 pairs whose worst ratio of rates was 0.79. `rowan transaction begin` took 83 to 183 ms, where `rowan --version` took
+47 to 116 ms. The commit of those files took 450 to 700 ms, against a goal of 100 ms on an idle machine; it needs about 10
+log entries, and another writer's single write took up to 200 ms meanwhile. 100,000 files have not been measured.
+
 ## Clones and partial releases
 
 Neither is built. A partial release is a branch on the current release's snapshot that is never merged. It takes a number

@@ -90,6 +90,7 @@ void ClusterLoad::AddVolume(size_t index) {
   volume.workloads.push_back(MakeReplacedFileWorkload(context_));
   volume.workloads.push_back(MakeBufferedAppendWorkload(context_));
   volume.workloads.push_back(MakeCutOrderWorkload(context_));
+  volume.workloads.push_back(MakeTransactionWorkload(context_));
   SetUpWorkloads(volume, index);
 }
 

@@ -88,6 +88,8 @@ constexpr std::array kRareMetrics = {
     "workload_replaced_file_reads_total",
     "workload_rollbacks_total",
     "workload_snapshot_reads_total",
+    "workload_transaction_commits_total",
+    "workload_transaction_conflicts_total",
     "workload_writes_total",
 };
 

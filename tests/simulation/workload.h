@@ -73,6 +73,8 @@ std::unique_ptr<Workload> MakeCounterWorkload(WorkloadContext& context, std::vec
 std::unique_ptr<Workload> MakeRefusalWorkload(WorkloadContext& context, uint64_t quota_bytes);
 // Slow readers of a file that is replaced by rename.
 std::unique_ptr<Workload> MakeReplacedFileWorkload(WorkloadContext& context);
+// Concurrent transactions that replace all files of one directory, checked for atomicity and lost updates (I21).
+std::unique_ptr<Workload> MakeTransactionWorkload(WorkloadContext& context);
 
 inline CallOutcome GetCallOutcome(const Status& status) {
   if (status.ok()) return CallOutcome::kOk;

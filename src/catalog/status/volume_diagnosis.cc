@@ -15,6 +15,7 @@ using enum ProblemKind;
 constexpr uint64_t kQuotaWarningPercent = 95;
 // Covers an election, and the recall of a silent host's write leases.
 constexpr Duration kMaxSnapshotDelay = 60s;
+constexpr Duration kMaxTransactionIdleTime = 1h;
 constexpr size_t kMaxUnfinishedFileCount = 5;
 constexpr size_t kMaxProblemsPerKind = 10;
 constexpr size_t kVolumesPerRequest = 16;
@@ -164,6 +165,14 @@ std::vector<Problem> DiagnoseVolume(const std::string& name, const VolumeSpace& 
                                   "a mirror of volume {0} lacks the changes since {1}; check that `rowan mirror` runs, "
                                   "or give the mirror up with `rowan mirror {0} --detach`",
                                   name, FormatTime(*space.oldest_mirror_snapshot_time)));
+  }
+  if (const auto& idlest = space.idlest_transaction; idlest && now - idlest->change_time > kMaxTransactionIdleTime) {
+    problems.push_back(
+        MakeNotice(kOther,
+                   "volume {0} has {1} open transactions, and that of user {2} on host {3:?} in {4:?} has "
+                   "been idle since {5}; commit or abort it, as it keeps deleted data (`rowan transaction list {0}`)",
+                   name, space.transaction_count, idlest->user_id, idlest->host_name, idlest->path,
+                   FormatTime(idlest->change_time)));
   }
   if (const std::optional<ScheduleProgress>& schedule = space.schedule) {
     if (now - schedule->next_time > kMaxSnapshotDelay) {

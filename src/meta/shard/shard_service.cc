@@ -309,6 +309,8 @@ Task<Result<typename Command::Response>> ShardService::ProposeCut(Command comman
   if (!shard_.state().queries().HasOutcome(command.request_id)) {
     const std::shared_ptr<CutCoordinator> cuts = leadership_->cuts;
     auto result = co_await cuts->RunCut(command.volume, inode, shard_.ProposeInTerm(leadership_->term, command));
+    // Callers repeat this error until their timeout, and a merge or a revert usually ends before that.
+    if (result.code() == ErrorCode::kVolumeHeld) co_return Status{ErrorCode::kOverloaded, result.status().message};
     // An earlier attempt may have applied meanwhile, and its outcome counts even if the volume has moved since.
     if (result.ok() || !IsLeading() || !shard_.state().queries().HasOutcome(command.request_id)) co_return result;
   }

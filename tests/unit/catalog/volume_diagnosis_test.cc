@@ -32,6 +32,11 @@ TEST(VolumeDiagnosisTest, MirrorIsReportedAboveTheMaximumLag) {
   EXPECT_THAT(ListKinds({.oldest_mirror_snapshot_time = kNow - 3h}), ElementsAre(kMirrorBehind));
 }
 
+TEST(VolumeDiagnosisTest, TransactionIsReportedAfterAnIdleHour) {
+  EXPECT_THAT(ListKinds({.idlest_transaction = TransactionInfo{.change_time = kNow - 1h}}), IsEmpty());
+  EXPECT_THAT(ListKinds({.idlest_transaction = TransactionInfo{.change_time = kNow - 61min}}), ElementsAre(kOther));
+}
+
 TEST(VolumeDiagnosisTest, ScheduleIsReportedIfItIsLateOrLacksItsLastSnapshot) {
   EXPECT_THAT(ListKinds({.schedule = ScheduleProgress{kNow - 60s, true}}), IsEmpty());
   EXPECT_THAT(ListKinds({.schedule = ScheduleProgress{kNow - 61s, true}}), ElementsAre(kScheduleOverdue));
