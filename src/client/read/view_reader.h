@@ -7,7 +7,6 @@
 
 #include "client/direct/direct_reader.h"
 #include "client/read/client_leases.h"
-#include "client/session/own_commits.h"
 
 namespace rowan {
 
@@ -120,7 +119,6 @@ class ViewReader {
   bool NeedsFloorSave(Version version) const { return barrier_ != nullptr && !barrier_->IsFloorSaved(version); }
   Task<Status> SaveFloor() { return barrier_->SaveFloor(); }
   WaitQueue& floor_raised() { return floor_raised_; }
-  OwnCommits& own_commits() { return own_commits_; }
 
  private:
   struct LeasedState;
@@ -143,7 +141,6 @@ class ViewReader {
   View view_;
   Version floor_;
   WaitQueue floor_raised_;
-  OwnCommits own_commits_;
   ReadBarrier* barrier_ = nullptr;
   ReadOverlay* overlay_ = nullptr;
   bool requests_writer_leases_ = false;

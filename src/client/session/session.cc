@@ -16,12 +16,6 @@ bool IsBuffered(const Operation& operation) {
   return write != nullptr ? write->buffered.has_value() : std::holds_alternative<CommitAttributes>(operation);
 }
 
-// A mirror or a staging revert may accept another operation, and answer it with the version of an earlier commit.
-bool CreatesVersion(const Operation& operation) {
-  return GetProperties(operation).effect != FileEffect::kNone || std::holds_alternative<CloseFile>(operation) ||
-         std::holds_alternative<UnchargeFile>(operation);
-}
-
 }  // namespace
 
 bool IsVolumeDeleted(const Status& error) {
@@ -156,7 +150,6 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   reader_.PrepareMutation(request);
   // Only the gateway that granted the leases can take them back.
   const size_t spread_bytes = request.lease_return.keys.empty() ? options.spread_bytes : 0;
-  const auto pending_result = reader_.own_commits().BeginMutation(reader_.floor());
   // Until the floor is saved, `result` stays unknown for a caller that is cancelled.
   Result<MutationResult> reply =
       co_await MutateWithRetries(request, spread_bytes, options, /*is_outcome_unknown=*/resumed.has_value());
@@ -166,7 +159,6 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   }
   result = std::move(reply);
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
-  if (result.ok() && CreatesVersion(request.mutation.operation)) reader_.own_commits().RecordVersion(result->version);
   // The condition that has failed may be one that only the predecessor had set.
   if (resumed && result.code() == ErrorCode::kConflict) {
     co_return co_await Mutate(std::move(request.mutation.operation), std::move(request.data), options);
