@@ -26,6 +26,7 @@ from page_cache_support import (LIBC, PAGE, append_bytes, count_resident_pages, 
                                 submit_waiting_call)
 from system_call_support import IO_GETEVENTS, IO_SETUP, IO_SUBMIT, repeat_in_process
 from takeover_support import RESTARTS
+from transaction_support import begin_transaction, commit_transaction
 
 NAME = "index-shm"
 
@@ -246,6 +247,24 @@ def test_reader_does_not_fail_a_writer_without_the_pattern(shots_cluster, option
             assert reader.read() == b"first second"
     with map_file(local, "rb") as (_, mapping):
         assert mapping[:] == b"first second"
+
+
+def test_transaction_commits_only_with_all_its_stores_and_beside_no_mapping(mounts):
+    local, remote = (root / "asset" for root in mounts)
+    local.mkdir()
+    (local / NAME).write_bytes(b"old")
+    view = begin_transaction(local)
+    with map_file(remote / NAME, "rb") as (_, remote_mapping):
+        with map_file(mounts[1] / view.name / NAME) as (_, mapping):
+            assert "open for writing" in commit_transaction(view, check=False).stderr
+            mapping[:] = b"new"
+        create_wal_database(view / "frames.db")
+        run("sqlite3", view / "frames.db", "INSERT INTO frames VALUES (0, 'first')")
+        assert "locked outside" in commit_transaction(view, check=False).stderr
+        assert remote_mapping[:] == b"old"
+    wait_until(lambda: commit_transaction(view, check=False).returncode == 0, "the cache lock has ended")
+    assert (remote / NAME).read_bytes() == b"new"
+    check_wal_database(remote / "frames.db", 1)
 
 
 def run_local_calls(file, path):

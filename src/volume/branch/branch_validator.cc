@@ -6,6 +6,7 @@
 #include "volume/branch/commit.h"
 #include "volume/map/extent_editor.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/cache_locks.h"
 #include "volume/operations/link_names.h"
 #include "volume/operations/lock_records.h"
 #include "volume/operations/sessions.h"
@@ -30,6 +31,14 @@ std::optional<size_t> BranchValidator::Check(const RecordKey& key) {
     return std::nullopt;
   }
   return work_count_;
+}
+
+void BranchValidator::CheckMappedFiles() {
+  for (const InodeId inode : ListFilesWithDirtyPages(volume_, AddBranchTag(commit_.tag, InodeId()),
+                                                     AddBranchTag(commit_.tag + 1, InodeId()))) {
+    const Inode& file = volume_.map.Load<Inode>(inode).value;
+    if (IsLinked(&file)) Report(CommitProblemKind::kOpenForWriting, file);
+  }
 }
 
 void BranchValidator::ReportRevert() {

@@ -17,6 +17,8 @@ class BranchValidator {
   // `key` is that of a stored record of the branch. Returns the work done, or nothing if the step must end, and the
   // next one must check the same record again.
   std::optional<size_t> Check(const RecordKey& key);
+  // A store to a shared mapping leaves no record before its write-back.
+  void CheckMappedFiles();
   void ReportRevert();
 
  private:

@@ -53,6 +53,7 @@ bool Validate(const OperationContext& context, CommitProgress& commit, InodeId r
   }
   VisitRecords(volume, commit, kRecordsPerCommitStep, [&](const RecordKey& key) { return validator.Check(key); });
   if (commit.cursor != kEndRecordKey && commit.problems.size() < kMaxCommitProblems) return false;
+  if (commit.problems.empty()) validator.CheckMappedFiles();
   if (commit.problems.empty()) return true;
   Refuse(volume);
   return false;

@@ -26,6 +26,26 @@ Status MakeBusyError(LiveVolume& volume, InodeId inode, SessionId holder) {
                    link ? BuildAuditPath(volume, link->parent, link->name) : "(removed)", inode);
 }
 
+struct CacheLock {
+  InodeId inode;
+  SessionId holder;
+  LockType type = LockType::kUnlocked;
+};
+
+// Those of the lock records from `first_key` up to `end_key`, also of expired sessions.
+std::vector<CacheLock> ListCacheLocks(LiveVolume& volume, std::string_view first_key, std::string_view end_key) {
+  std::vector<CacheLock> locks;
+  if (volume.header.cache_lock_count == 0) return locks;
+  volume.store().Scan(first_key, end_key, [&](std::string_view key, std::string_view value) {
+    KeyReader reader = KeyReader::SkipVolumePrefix(key);
+    const InodeId inode(reader.ReadInteger());
+    const LockType type = GetHighestLockType(DecodeStored<LockList>(volume.store(), value));
+    if (IsCacheLock(type)) locks.push_back({inode, SessionId(reader.ReadInteger()), type});
+    return locks.size() < volume.header.cache_lock_count;
+  });
+  return locks;
+}
+
 }  // namespace
 
 Status CheckNoOtherWriter(LiveVolume& volume, const Inode& file, SessionId session) {
@@ -67,21 +87,23 @@ OperationResult ApplyUnlessCached(const OperationContext& context, const Operati
   return result;
 }
 
-Status EndAllCacheLocks(LiveVolume& volume) {
-  if (volume.header.cache_lock_count == 0) return {};
-  std::vector<std::pair<InodeId, SessionId>> records;
-  ScanPrefix(volume.store(), volume.MakeKey(VolumeTable::kLocks), [&](std::string_view key, std::string_view value) {
-    KeyReader reader = KeyReader::SkipVolumePrefix(key);
-    const InodeId inode(reader.ReadInteger());
-    if (HasCacheLock(DecodeStored<LockList>(volume.store(), value))) {
-      records.emplace_back(inode, SessionId(reader.ReadInteger()));
-    }
-    return records.size() < volume.header.cache_lock_count;
-  });
-  for (const auto& [inode, holder] : records) {
-    if (LoadSession(volume, holder).exists()) return MakeBusyError(volume, inode, holder);
+std::vector<InodeId> ListFilesWithDirtyPages(LiveVolume& volume, InodeId first_inode, InodeId end_inode) {
+  std::vector<InodeId> inodes;
+  for (const CacheLock& lock : ListCacheLocks(volume, volume.MakeKey(VolumeTable::kLocks, first_inode),
+                                              volume.MakeKey(VolumeTable::kLocks, end_inode))) {
+    if (lock.type == LockType::kExclusiveCache && LoadSession(volume, lock.holder).exists())
+      inodes.push_back(lock.inode);
   }
-  for (const auto& [inode, holder] : records) DeleteLockRecord(volume, inode, holder);
+  return inodes;
+}
+
+Status EndAllCacheLocks(LiveVolume& volume) {
+  const Key prefix = volume.MakeKey(VolumeTable::kLocks);
+  const std::vector<CacheLock> locks = ListCacheLocks(volume, prefix, prefix.GetPrefixEnd());
+  for (const CacheLock& lock : locks) {
+    if (LoadSession(volume, lock.holder).exists()) return MakeBusyError(volume, lock.inode, lock.holder);
+  }
+  for (const CacheLock& lock : locks) DeleteLockRecord(volume, lock.inode, lock.holder);
   return {};
 }
 

@@ -15,6 +15,8 @@ Status CheckMayCache(const OperationContext& context, const Inode& file);
 
 // As ApplyUnlessLeased. A change of the data or size of a file on which another session has a cache lock is kBusy.
 OperationResult ApplyUnlessCached(const OperationContext& context, const Operation& operation);
+// The files from `first_inode` up to `end_inode` whose hosts may have stores that they have not saved yet.
+std::vector<InodeId> ListFilesWithDirtyPages(LiveVolume& volume, InodeId first_inode, InodeId end_inode);
 // Call it before a change that may replace the data of any file. kBusy if an open session has a cache lock.
 Status EndAllCacheLocks(LiveVolume& volume);
 
