@@ -11,6 +11,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [audit-trail](audit-trail.md): The audit trail
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): The benchmarks and their parameters
+- [branches](branches.md): Branches: one mechanism for transactions, clones and partial releases
 - [bulk-lanes](bulk-lanes.md): Short calls beside bulk data
 - [busy-hosts](busy-hosts.md): Latency mechanisms on a busy host
 - [cache-groups](cache-groups.md): Cache groups
@@ -27,7 +28,9 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [disk-rollback](disk-rollback.md): Members that return with an empty or an old disk (I15)
 - [encoding](encoding.md): Encoding of messages and records
 - [erasure-coding](erasure-coding.md): Erasure coding on the write path
+- [error-codes](error-codes.md): Errors that a caller must tell apart
 - [failover](failover.md): Failover, and what real processes showed
+- [floors](floors.md): A floor that cannot be saved
 - [formats](formats.md): Formats that can change while the farm runs
 - [fuse](fuse.md): FUSE mounts and the NBD server
 - [gateway-choice](gateway-choice.md): Which gateway a session uses, and which store a read uses
@@ -38,10 +41,12 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [kernel-cache](kernel-cache.md): The kernel's cache of a live mount
 - [leases](leases.md): Cache coherence: validation, and leases whose term only the client measures
 - [local-cluster](local-cluster.md): Starting and stopping a local cluster
+- [lock-calls](lock-calls.md): Locks that outlast their call
 - [many-stores](many-stores.md): The direct path with 240 stores
 - [mapping-write-back](mapping-write-back.md): Write-back of shared mappings
 - [message-costs](message-costs.md): Messages and wake-ups under the peak load
 - [mirror](mirror.md): Mirrors
+- [mirrored-settings](mirrored-settings.md): Mirrored settings as typed records
 - [monitoring](monitoring.md): Metrics and the status page
 - [mount-model](mount-model.md): Checking mounts against a model
 - [mount-roots](mount-roots.md): Several roots in one mount
@@ -49,7 +54,9 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [mount-threads](mount-threads.md): Threads for mounts, and the cost of `current`
 - [nbd-threads](nbd-threads.md): Threads for an NBD export's small requests
 - [object-log](object-log.md): The object log
+- [old-disks](old-disks.md): Old disks: stores as witnesses (I15)
 - [old-kernels](old-kernels.md): Kernels that split calls
+- [old-versions](old-versions.md): Old versions: their data opens, their programs do not run
 - [overload](overload.md): Overload, and background work on the leader
 - [packages](packages.md): Packages for older distributions
 - [page-cache](page-cache.md): The kernel's pages of live files
@@ -67,12 +74,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [releases](releases.md): Releases: the cut, activation and retirement
 - [render-wave](render-wave.md): The speed of the render wave and of live mounts
 - [revert](revert.md): Reverts and scheduled snapshots
+- [revisions](revisions.md): Conditional administrative commands
 - [rocksdb](rocksdb.md): What Rowan assumes of RocksDB
 - [rpc](rpc.md): RPC: framing, liveness and overload
 - [runtime](runtime.md): The runtime: event loop, disk and TLS
 - [scaling](scaling.md): Scaling to the whole farm
 - [serial-misses](serial-misses.md): The serial misses of a cold host
 - [shard-compaction](shard-compaction.md): What the shard's compaction moves
+- [shared-mappings](shared-mappings.md): Shared mappings of live files
 - [simulator](simulator.md): The deterministic simulator
 - [site-cache](site-cache.md): A site's payload as a cache
 - [site-overflow](site-overflow.md): Reading releases from gateways while a site queues
@@ -89,6 +98,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [store-steady-state](store-steady-state.md): The stores' background work under sustained load
 - [term-polls](term-polls.md): Validations in two round trips
 - [tls-cipher](tls-cipher.md): The TLS cipher
+- [transaction-views](transaction-views.md): Transactions in a mount
 - [transfer-threads](transfer-threads.md): Threads for a client's bulk data
 - [transfer](transfer.md): Import, export and fsck
 - [unfinished-files](unfinished-files.md): Keeping half-written files out of releases
@@ -163,6 +173,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [kb19-release-floor-failed-disk](bugs/floors/kb19-release-floor-failed-disk.md): The release floor was lost with a failed state disk
 - [release-floor-after-restore](bugs/floors/release-floor-after-restore.md): A host accepted a restored cluster that had reused its release number
 - [release-frozen-restart](bugs/floors/release-frozen-restart.md): A killed server is not replaced while its state disk is frozen (open)
+- [slow-writes-after-takeover](bugs/floors/slow-writes-after-takeover.md): The first writes after a takeover were slow on a slow state disk
 
 ## Bugs: locks
 
@@ -179,6 +190,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [mount-5-range-unlock](bugs/locks/mount-5-range-unlock.md): Unlocking a lost range left the whole mount failing
 - [mount-6-lock-wait-eio](bugs/locks/mount-6-lock-wait-eio.md): A handled signal ended a lock wait with EIO
 - [mount5-6-helper-with-reused-lock-owner](bugs/locks/mount5-6-helper-with-reused-lock-owner.md): Outside the mount's PID namespace, a killed helper marked a whole log
+- [new-lock-in-expiring-session](bugs/locks/new-lock-in-expiring-session.md): Two hosts held one exclusive lock
 - [stress-11-many-locks-lost](bugs/locks/stress-11-many-locks-lost.md): A host with many locks lost untaken ones after an expiry
 - [stress-14-many-lock-waiters](bugs/locks/stress-14-many-lock-waiters.md): stress-14: with thousands of waiters, a free lock passes on once in seconds
 
@@ -196,14 +208,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [backup-7-applied-call-refused](bugs/mirrors/backup-7-applied-call-refused.md): An applied call failed with EROFS during a demotion
 - [failback-schedule-expires-copies](bugs/mirrors/failback-schedule-expires-copies.md): failback-schedule: a former source's schedule expired snapshots that its new source kept
 - [KB42-lost-object-stops-mirror](bugs/mirrors/KB42-lost-object-stops-mirror.md): One lost object stopped a volume's mirror
-- [lost-range-publish](bugs/mirrors/lost-range-publish.md): The release of a block volume with a lost range stays in `staging` (open)
+- [lost-range-publish](bugs/mirrors/lost-range-publish.md): The release of a block volume with a lost range stays in `staging`
 - [mirror-1-snapshot-with-the-name-of-a-release](bugs/mirrors/mirror-1-snapshot-with-the-name-of-a-release.md): A snapshot had the name under which a mirror keeps a release
 - [mirror-2-resync-forgets-lost-ranges](bugs/mirrors/mirror-2-resync-forgets-lost-ranges.md): mirror-2: a resync to an older snapshot left a lost range in the mirror
 - [mirror-3-recovered-range-loses-holes](bugs/mirrors/mirror-3-recovered-range-loses-holes.md): mirror-3: the recovery of a lost range filled its holes
 - [mirror-promotion-changes-open-file](bugs/mirrors/mirror-promotion-changes-open-file.md): A promotion gave an open, unlinked file partial content
 - [move10-1-revoked-grant-of-old-mirrors](bugs/mirrors/move10-1-revoked-grant-of-old-mirrors.md): move10-1: mirrors that 0.3 had updated last left or restored a revoked grant
 - [move10-2-promotion-reduces-a-shared-pattern](bugs/mirrors/move10-2-promotion-reduces-a-shared-pattern.md): move10-2: a promotion still took access from a volume in use
-- [move10-3-release-that-the-mirror-has-passed](bugs/mirrors/move10-3-release-that-the-mirror-has-passed.md): move10-3: a mirror lacks a current release whose version it has passed (partly open)
+- [move10-3-release-that-the-mirror-has-passed](bugs/mirrors/move10-3-release-that-the-mirror-has-passed.md): move10-3: a mirror lacks a current release whose version it has passed
 - [operator-5-mirror-grant-on-old-catalog](bugs/mirrors/operator-5-mirror-grant-on-old-catalog.md): A mirror grant became a read grant on an old catalog
 - [operator-8-demote-before-upgrade](bugs/mirrors/operator-8-demote-before-upgrade.md): `volume demote` reported an outage before the confirmation
 - [operator2-5-directory-stays-writable](bugs/mirrors/operator2-5-directory-stays-writable.md): `export` left read-only directories writable
@@ -253,6 +265,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB43-spurious-errors](bugs/mounts/KB43-spurious-errors.md): Spurious EINTR, ESTALE, EOVERFLOW and ENOSPC (open)
 - [KB46-memory-bounds](bugs/mounts/KB46-memory-bounds.md): KB46: memory has no single bound per NBD server or `mount --all`
 - [KB9-refused-open-on-old-mount](bugs/mounts/KB9-refused-open-on-old-mount.md): A mount that 0.2 created emptied a running program
+- [killed-creator-leaves-file-open](bugs/mounts/killed-creator-leaves-file-open.md): A killed creator left its file `open`
 - [mount-15-stale-root-acl](bugs/mounts/mount-15-stale-root-acl.md): Under --all, the ACL of a volume's root was stale
 - [mount-16-lease-after-restart](bugs/mounts/mount-16-lease-after-restart.md): After a restart, a saved open file could not be renamed elsewhere
 - [mount-20-umount-in-outage](bugs/mounts/mount-20-umount-in-outage.md): umount in an outage leaves both processes (open)
@@ -378,6 +391,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: servers
 
+- [checkpoints-stop-after-full-disk](bugs/servers/checkpoints-stop-after-full-disk.md): A meta server never wrote a checkpoint again
 - [core3-3-damaged-replica-leads](bugs/servers/core3-3-damaged-replica-leads.md): core3-3: a replica that lacks records leads until the upgrade is confirmed
 - [core7-1-waiting-changes-take-repair-slots](bugs/servers/core7-1-waiting-changes-take-repair-slots.md): core7-1: changes that cannot finish took all repair slots
 - [core7-2-creation-in-cell-without-quorum](bugs/servers/core7-2-creation-in-cell-without-quorum.md): core7-2: a volume created in a cell without a quorum kept its name
@@ -420,9 +434,10 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator2-10-relayed-call-during-upgrade](bugs/servers/operator2-10-relayed-call-during-upgrade.md): A cut link during a rolling upgrade failed every call
 - [operator2-4-quorum-in-one-domain](bugs/servers/operator2-4-quorum-in-one-domain.md): Added meta servers put a quorum into one failure domain
 - [operator2-9-remove-store-while-peer-refills](bugs/servers/operator2-9-remove-store-while-peer-refills.md): `node remove` discarded a stopped store while its peers were refilling
-- [operator7-7-empty-gateway-as-witness](bugs/servers/operator7-7-empty-gateway-as-witness.md): operator7-7: a gateway with an empty disk ends a shard's wait (open)
+- [operator7-7-empty-gateway-as-witness](bugs/servers/operator7-7-empty-gateway-as-witness.md): operator7-7: a gateway with an empty disk ends a shard's wait
 - [operator9-5-moves-starve-each-other](bugs/servers/operator9-5-moves-starve-each-other.md): operator9-5: a move to a lost cell blocked the other moves of its shard
 - [operator9-6-frozen-volume-waits-for-other-moves](bugs/servers/operator9-6-frozen-volume-waits-for-other-moves.md): operator9-6: a volume stayed frozen while other moves waited for a lost cell
+- [record-cache-rehash](bugs/servers/record-cache-rehash.md): Reads alone caused elections
 - [refusal-reason-lost](bugs/servers/refusal-reason-lost.md): The retry of a refused command got a wrong reason
 - [review-3-index-not-rebuilt](bugs/servers/review-3-index-not-rebuilt.md): review-3: a store never rebuilds an index whose damage a compaction finds
 - [review-5-unreadable-page](bugs/servers/review-5-unreadable-page.md): review-5: an unreadable sector is never repaired
@@ -491,6 +506,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB49-loosened-tests](bugs/tests/KB49-loosened-tests.md): Tests had been loosened for known bugs
 - [mirror-runbook-test-damage-race](bugs/tests/mirror-runbook-test-damage-race.md): The runbook test of a mirror with damaged files failed at random
 - [tsan-1-fork-beside-log-thread](bugs/tests/tsan-1-fork-beside-log-thread.md): tsan-1: a supervisor forked while its log thread was exiting
+- [ubsan-1-invalid-vptr](bugs/tests/ubsan-1-invalid-vptr.md): ubsan-1: UBSan reported an invalid vptr in `MakeSystemError`
 
 ## Bugs: transfer
 
@@ -512,7 +528,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [copy3-2-old-import-keeps-mark](bugs/transfer/copy3-2-old-import-keeps-mark.md): copy3-2: a repeated import of 0.3 leaves the first one's mark
 - [export-misses-unfinished-links](bugs/transfer/export-misses-unfinished-links.md): `export` did not name some unfinished files
 - [import-1-earlier-import-ends-later-mark](bugs/transfer/import-1-earlier-import-ends-later-mark.md): An import ended the mark of one that had failed meanwhile
-- [import-upgrade-mark](bugs/transfer/import-upgrade-mark.md): import-upgrade: an import that is repeated across `cluster upgrade` keeps its first mark (open)
+- [import-upgrade-mark](bugs/transfer/import-upgrade-mark.md): import-upgrade: an import that is repeated across `cluster upgrade` keeps its first mark
 - [KB24-changed-file-skipped](bugs/transfer/KB24-changed-file-skipped.md): A repeated copy skipped a changed file of equal size and time
 - [operator4-1-import-survives-revert](bugs/transfer/operator4-1-import-survives-revert.md): An import whose session had expired went on after a revert
 - [stress-8-transfer-descriptors](bugs/transfer/stress-8-transfer-descriptors.md): `import` and `export` failed with 1,024 descriptors

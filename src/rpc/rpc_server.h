@@ -64,7 +64,7 @@ class RpcServer {
   SendProgressMap ListSendProgress() const;
   // Closes the links of revoked peers and refuses new ones. Also checks the senders that requests name (I16).
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
-  // Until `time` the directory counts as current, so a server whose name it lacks is refused. Later it is accepted: a
+  // A server whose name the directory lacks is refused. From `time` on it may call the methods of kind kDiscovery: a
   // member with an old topology may need a new member's vote before it can get a newer one.
   void SetPeerDirectoryExpiry(TimePoint time);
   // Applies to the requests of MethodKind::kHostIo.
