@@ -1,12 +1,15 @@
 """Transactions across restarts of their mount, lost hosts and outages."""
 
 import os
+import random
 import signal
+import time
 
 import pytest
 
-from harness import wait_until
+from harness import run_rowan, wait_until
 from harness.texture_set import TileUpdate, read_tile_versions
+from release_support import repeat_in_threads
 from takeover_support import RESTARTS
 from transaction_support import (begin_transaction, commit_transaction, create_asset, finish_script, list_transactions,
                                  read_tree, start_script, wait_until_no_transactions)
@@ -29,6 +32,22 @@ def test_transactions_continue_in_the_next_process(shots_cluster, restart, optio
     commit_transaction(view)
     wait_until_no_transactions(shots_cluster)
     assert read_tree(asset) == {"model": "new", "notes": "first second"}
+
+
+def test_runs_beside_crashes_of_the_mount_commit_once(shots_cluster, asset_paths):
+    local, remote = asset_paths
+    delays = random.Random(1)
+
+    def crash_mount():
+        for _ in range(3):
+            time.sleep(delays.uniform(0, 0.1))
+            shots_cluster.clients[0].kill_server()
+        time.sleep(1 + delays.uniform(0, 0.2))  # No change commits until the leases of the last process have expired.
+
+    with repeat_in_threads(crash_mount):
+        for _ in range(30):
+            run_rowan("transaction", "run", local, "--", "sh", "-c", f"printf + >>{local}/model")
+    assert read_tree(remote) == {"model": "old" + "+" * 30} and not list_transactions(shots_cluster)
 
 
 def test_begun_transaction_outlives_its_mount(shots_cluster, asset_paths):

@@ -1,7 +1,9 @@
 """Unmodified programs in transactions, and releases that are published beside them."""
 
+import contextlib
 import os
 import signal
+import sqlite3
 import subprocess
 
 from harness import run_rowan
@@ -38,6 +40,15 @@ def test_git_changes_its_repository_and_work_tree(asset_paths):
     assert run_script(local, "git reset -q --hard HEAD^; false", cwd=local).returncode == 1
     script = "git fsck --strict; git status --short; git log --format=%s; cat renamed"
     assert subprocess.check_output(["sh", "-ec", script], cwd=remote, text=True) == "second\nfirst\nnew"
+
+
+def test_sqlite_maps_the_index_of_its_log(asset_paths):
+    local, remote = asset_paths
+    with contextlib.closing(sqlite3.connect(remote / "assets.db", isolation_level=None)) as database:
+        database.executescript("pragma journal_mode = wal; create table assets (name)")
+    run_rowan("transaction", "run", local, "--", "sqlite3", local / "assets.db", "insert into assets values ('wood')")
+    with contextlib.closing(sqlite3.connect(remote / "assets.db")) as database:
+        assert database.execute("select * from assets").fetchall() == [("wood",)]
 
 
 @requires_root

@@ -2,17 +2,20 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import ROWAN_BINARY, run_rowan, wait_until
-from mount_support import MIB, requires_root
+from mount_support import MIB, acquire_leases, requires_root
+from permission_support import NOBODY_ID, issue_grant
 from release_support import kill_supervisors
 from transaction_support import (begin_transaction, commit_transaction, create_asset, finish_script, list_transactions,
                                  read_tree, run_script, start_script, wait_until_no_transactions)
@@ -55,6 +58,52 @@ def test_changes_appear_together_at_the_commit(shots_cluster, source, options, s
     assert read_tree(local) == read_tree(remote) == {"model": "longer", "maps/1001": "tile", "untouched": "untouched"}
     assert (remote / "untouched").stat().st_ino == untouched_inode
     assert not list_transactions(shots_cluster)
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"], ["--kernel-cache"]], ids=" ".join)
+def test_committing_host_drops_what_it_has_cached(shots_cluster, options):
+    local = create_asset(shots_cluster.mount("shots", *options).path / "asset")
+    (local / "maps/diffuse").mkdir(parents=True)
+    with open(local / "model") as model, mmap.mmap(model.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+        acquire_leases(lambda: (mapping[:], read_tree(local), (local / "moved").exists()))
+        result = run_script(local, "printf new 1<>model; mv maps/diffuse moved; rmdir maps", cwd=local)
+        assert result.returncode == 0, result.stderr
+        assert mapping[:] == b"new"
+    assert (local / "moved").is_dir() and not (local / "maps").exists()
+    assert sorted(os.listdir(local)) == ["model", "moved"]
+
+
+def test_buffered_writes_precede_the_begin_and_the_commit(shots_cluster):
+    local, remote = (shots_cluster.mount("shots", "--write-back").path for _ in range(2))
+    with open(local / "own", "wb", buffering=0) as own, open(remote / "other", "wb", buffering=0) as other:
+        for file in (own, other) * 3:
+            file.write(b"+")
+        view = begin_transaction(local)
+    assert read_tree(view) == {"own": "+++", "other": "+++"}
+    (remote / view.name / "added").write_text("added")
+    (view / "own").write_text("new")
+    os.utime(view / "own", (1, 1))
+    commit_transaction(view)
+    assert read_tree(remote) == {"own": "new", "other": "+++", "added": "added"}
+    assert (remote / "own").stat().st_mtime == 1
+
+
+def test_idle_volume_keeps_its_job_and_its_views(shots_cluster):
+    root = shots_cluster.mount("--all", "--idle-timeout", "100ms").path / "shots"
+
+    def wait_until_detached():
+        wait_until(lambda: shots_cluster.run_json("volume", "show", "shots")["session_count"] == 0, "it is detached")
+
+    with start_script(root, "printf job >first") as job:
+        time.sleep(1)
+        assert finish_script(job) == (0, "")
+    view = os.open(path := begin_transaction(root), os.O_PATH)
+    wait_until_detached()
+    os.mkdir("second", dir_fd=view)
+    os.close(view)
+    wait_until_detached()
+    commit_transaction(path)
+    assert sorted(os.listdir(root)) == ["first", "second"]
 
 
 def test_view_is_a_snapshot_with_its_own_changes(shots_cluster, asset_paths):
@@ -242,6 +291,20 @@ def test_only_the_owner_and_root_use_a_transaction(shots_cluster, asset_paths):
     assert "Permission denied" in run_as(OWNER_ID, "truncate", "-s0", view / "model").stderr
     run_rowan("transaction", "abort", view)
     assert not list_transactions(shots_cluster)
+
+
+@requires_root
+def test_squashed_root_has_the_transactions_of_nobody(shots_cluster, asset_paths):
+    config = issue_grant(shots_cluster, "--root-squash")
+    local = shots_cluster.mount("shots", config=config).path / "asset"
+    assert "Permission denied" in run_rowan("transaction", "begin", local, check=False).stderr
+    local_of_root = asset_paths[0]
+    local_of_root.chmod(0o777)
+    view_of_root = local.parent / begin_transaction(local_of_root).name
+    assert "belongs to user 0" in commit_transaction(view_of_root, check=False).stderr
+    assert run_script(local, "printf new >added", cwd=local).returncode == 0
+    assert (local / "added").stat().st_uid == NOBODY_ID
+    assert view_of_root.name in run_rowan("transaction", "list", "shots", config=config).stdout
 
 
 @requires_root

@@ -1,7 +1,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_client.h"
+#include "admin/delegable_client.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/common/user_names.h"
@@ -66,7 +66,7 @@ Status RunAbort(const GlobalOptions& options, const EndArguments& arguments) {
 }
 
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.volume_name));
   ROWAN_ASSIGN_OR_RETURN(const ServerPool* const pool, admin->GetGatewayPool());
   ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(pool->feature_version(), kFeatureVersion5, "a transaction"));
