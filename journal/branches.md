@@ -67,7 +67,11 @@ All on a machine with three to five runnable processes per core, so only the rat
 1,000 files by temporary name and rename took 10.7 to 19.8 s in a transaction and 10.7 to 19.9 s outside, alternately,
 in 7 pairs whose worst ratio of rates was 0.79. `rowan transaction begin` took 83 to 183 ms, where `rowan --version` took
 47 to 116 ms. The commit of those files took 450 to 700 ms, against a goal of 100 ms on an idle machine; it needs about 10
-log entries, and another writer's single write took up to 200 ms meanwhile. 100,000 files have not been measured.
+log entries, and another writer's single write took up to 200 ms meanwhile.
+
+The state machine alone, over a store in memory and in CPU time: `begin` takes 0.1 ms among 100,000 files, and the commit of
+1,000 replaced files 20 to 22 ms. That of 100,000 takes 6.7 s in 784 entries, the longest of 83 ms; other writers wait for
+one entry at a time. That size has not been measured with real processes.
 
 ## Clones and partial releases
 

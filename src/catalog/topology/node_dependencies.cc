@@ -7,6 +7,11 @@
 #include "catalog/topology/placement.h"
 
 namespace rowan {
+namespace {
+
+bool HasOpenedLog(const NodeReport& store) { return store.capacity_bytes != 0 || store.nominal_capacity_bytes != 0; }
+
+}  // namespace
 
 NodeDependencies::NodeDependencies(const ClusterStatus& status) : status_(status) {
   for (const NodeStatus& node : status.nodes) {
@@ -27,10 +32,7 @@ const GroupStatus* NodeDependencies::FindVotingStatus(NodeId node, GroupId group
 }
 
 bool NodeDependencies::MayHaveNeededObjects(const NodeStatus& store) const {
-  if (!down_nodes_.contains(store.info.id)) {
-    const bool has_opened_log = store.report.capacity_bytes != 0 || store.report.nominal_capacity_bytes != 0;
-    return !has_opened_log || store.report.used_bytes > 0;
-  }
+  if (!down_nodes_.contains(store.info.id)) return !HasOpenedLog(store.report) || store.report.used_bytes > 0;
   // The shards look for an object only on the members of its group, so a former member may have those that they miss.
   return store.placement_group_count == 0 && std::ranges::any_of(status_.nodes, [&](const NodeStatus& node) {
            return node.info.kind == NodeKind::kMeta && !down_nodes_.contains(node.info.id) &&
@@ -167,6 +169,10 @@ Status NodeDependencies::CheckRemoval(NodeId node) const {
   if (leaving == nullptr) return {};
   const NodeInfo& info = leaving->info;
   if (info.kind == NodeKind::kStore && MayHaveNeededObjects(*leaving)) {
+    if (!down_nodes_.contains(node) && !HasOpenedLog(leaving->report)) {
+      return MakeError(ErrorCode::kBusy,
+                       "store {} has not opened its log, which may have objects; wait until it has started", info.name);
+    }
     if (!down_nodes_.contains(node)) {
       return MakeError(ErrorCode::kBusy, "store {} may have objects that it has not handed over; drain it first",
                        info.name);
