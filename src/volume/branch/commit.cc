@@ -119,7 +119,8 @@ Status AdvanceCommit(const OperationContext& context, const AdvanceCommitCommand
     return {};
   }
   if (!table.commit) {
-    table.commit = {.tag = tag};
+    // Chunks conflict only through their inodes.
+    table.commit = {.tag = tag, .cursor = {RecordKind::kEntry}};
     header.map.branches.claiming_branch = tag;
   }
   CommitProgress& commit = *table.commit;
