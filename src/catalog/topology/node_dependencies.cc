@@ -169,7 +169,7 @@ Status NodeDependencies::CheckRemoval(NodeId node) const {
   if (leaving == nullptr) return {};
   const NodeInfo& info = leaving->info;
   if (info.kind == NodeKind::kStore && MayHaveNeededObjects(*leaving)) {
-    if (!down_nodes_.contains(node) && !HasOpenedLog(leaving->report)) {
+    if (!down_nodes_.contains(node) && info.state == NodeState::kDraining && !HasOpenedLog(leaving->report)) {
       return MakeError(ErrorCode::kBusy,
                        "store {} has not opened its log, which may have objects; wait until it has started", info.name);
     }
