@@ -93,6 +93,9 @@ SAFEGUARDS = {
     "request-history": [
         Edit("src/volume/shard/shard_execution.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
     ],
+    "witness-quorum": [
+        Edit("src/raft/witness_tracker.cc", "return options_.ignores_witnesses ||", "return true ||"),
+    ],
     "witness-propagation": [
         Edit("src/catalog/topology/node_monitor.cc", "RecordCommitPoint(status);",
              "RecordCommitPoint({status.group});"),

@@ -39,6 +39,7 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
   Backoff backoff(runtime, 4ms, 50ms);
   Status error = MakeError(ErrorCode::kUnavailable, "no member is known");
   bool is_outcome_unknown = false;
+  bool is_error_from_leader = false;
   ++call_count_;
   const absl::Cleanup end_call = [this] {
     if (--call_count_ == 0) successor_watch_.Cancel();
@@ -46,7 +47,8 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
   if (successor_watch_.size() == 0) successor_watch_.Spawn(WatchForSuccessor());
   for (size_t attempt = 0; runtime.Now() < deadline; ++attempt) {
     if (const Route route = route_; !route.leader.empty()) {
-      const Duration remaining = deadline - runtime.Now();
+      const TimePoint send_time = runtime.Now();
+      const Duration remaining = deadline - send_time;
       Task<Result<Buffer>> call =
           route.relay.empty()
               ? rpc_client_.CallEncoded(GetLoopAddress(route.leader), request, remaining, kSilenceTimeout)
@@ -55,8 +57,14 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
                                  remaining, kSilenceTimeout);
       Result<Buffer> response = co_await call;
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
-      // An attempt that the deadline cut short says less about the cause than the one before it.
-      if (attempt == 0 || runtime.Now() < deadline) error = response.status();
+      // An attempt that the deadline cut short says less about the cause than the one before it. So does a redirect or
+      // an unreachable member after the leader's own refusal.
+      const bool is_from_leader = response.code() != ErrorCode::kNotLeader &&
+                                  rpc_client_.GetLastReceiveTime(GetLoopAddress(route.GetFirstHop())) > send_time;
+      if (attempt == 0 || (runtime.Now() < deadline && (is_from_leader || !is_error_from_leader))) {
+        error = response.status();
+        is_error_from_leader = is_from_leader;
+      }
       is_outcome_unknown |= response.code() == ErrorCode::kOutcomeUnknown;
       if (has_lost_attempt != nullptr) *has_lost_attempt = is_outcome_unknown;
       if (response.code() != ErrorCode::kOverloaded) HandleFailure(route, response.status());

@@ -31,3 +31,32 @@ def test_cell_that_has_never_started_does_not_prevent_the_confirmation(create_cl
         cluster.run("node", "add", "--topology", path)
         wait_until(lambda: cluster.run("cluster", "upgrade", check=False).returncode == 0, "the upgrade succeeds", 20)
         assert "Removed wrong-1, wrong-2, wrong-3." in cluster.run("node", "remove", "wrong-1").stdout
+
+
+def test_shards_need_their_gateways_until_the_confirmation_gives_them_witnesses(create_cluster):
+    def lose_machine_and_restart_meta_server():
+        cluster.kill_nodes("meta-1", "meta-2", "gateway-0")
+        cluster.start_node("meta-1")
+
+    def has_every_group(field):
+        status = cluster.try_json("status")
+        return status and status["groups"] and all(group[field] for group in status["groups"])
+
+    with start_archived_cluster(create_cluster, "format-4") as cluster:
+        cluster.node_command_prefixes = dict.fromkeys(["meta-1", "meta-2", "gateway-0"], cluster.command_prefix)
+        cluster.run("node", "add", "gateway", "added")
+        cluster.wait_until_healthy()
+        lose_machine_and_restart_meta_server()
+        wait_until(lambda: "rowan node remove gateway-0" in cluster.run("status", check=False).stdout, "a shard waits")
+        assert "only gateway-0 may know" in cluster.run("node", "remove", "gateway-0", check=False).stderr
+        cluster.start_node("gateway-0")
+        wait_until(lambda: has_every_group("leader"), "the shards have recovered")
+
+        cluster.start_node("meta-2")
+        cluster.wait_until_healthy()
+        cluster.run("cluster", "upgrade")
+        wait_until(lambda: has_every_group("witnesses"), "every group has witnesses")
+        cluster.wait_until_healthy()
+        lose_machine_and_restart_meta_server()
+        wait_until(lambda: cluster.run("volume", "create", "created", check=False).returncode == 0, "a shard commits")
+        wait_until(lambda: has_every_group("leader"), "the shards have recovered")

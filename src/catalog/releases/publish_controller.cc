@@ -17,6 +17,8 @@ constexpr Duration kFirstDrainDuration = 2s;
 constexpr Duration kAbandonedFileSearchInterval = 1s;
 constexpr Duration kIdleFileCheckInterval = 200ms;
 constexpr int kMaxHoldTimeoutFactor = 4;
+// A shard looks for expired holds at this interval.
+constexpr Duration kMaxHoldExpiryDelay = 500ms;
 constexpr const char* kUnfinishedFileAdvice =
     "; `rowan volume unfinished VOLUME` lists such files: rewrite, remove or --accept each, or repeat the import";
 
@@ -48,7 +50,7 @@ Task<> RemoveActiveFiles(SnapshotCut& cut, std::set<SnapshotCut::OpenFile>& file
 void PublishController::Reset() {
   inherited_index_ = replica_.group().GetStatus().applied_index;
   last_hold_id_ = replica_.group().GetLeaderTerm().value() << 32;
-  inherited_hold_end_time_ = replica_.runtime().Now() + replica_.options().hold_timeout;
+  inherited_hold_end_time_ = replica_.runtime().Now() + replica_.options().hold_timeout + kMaxHoldExpiryDelay;
   waiting_reasons_.clear();
 }
 
