@@ -56,6 +56,29 @@ A quorum is all voters, or a majority of the voters and a majority of the witnes
 One thing was left: the id of a shard that never started is used again, and a witness may have a position of its first holder. That needs a
 leader that reached the stores and never the catalog, and only delays an election that lacks a voter before the new log has passed that position.
 
+## Measurements
+
+One client wrote 500 blocks of 4 KiB in series, in the simulator: 5 stores, and 0.05 to 0.5 ms for each message and disk operation. Both
+columns are the same build, with three seeds each. The figures are the range of the medians, and the worst 99th percentile, in ms.
+
+| Meta servers | Gateway's flush (feature version 4) | Witnesses | Commits that needed them |
+|---|---|---|---|
+| Healthy | 4.61 to 4.64; 5.98 | 4.36 to 4.41; 5.44 | None |
+| One down | 4.73 to 4.78; 5.91 | 5.30 to 5.34; 6.43 | All |
+| One with a disk of up to 50 ms | 4.73 to 4.79; 5.92 | 5.28 to 5.37; 6.61 | All |
+
+So a healthy write saves a flush, less the wait for the slowest member, and a degraded one pays a round trip more. Overlapping the
+gateway's flush was not built. Real processes gave one alternating round on a machine with a load of 163 on 32 cores, which shows only
+the direction: medians of 101 ms for 0.4, 118 ms with both witnesses and the gateway's flush, and 93 ms with witnesses alone.
+
+## What the tests found
+
+Seed 3761 passes, though its faults now fall differently. The new timing exposed three older defects:
+
+- A publish paused its drain for a second if a previous leader's hold ended late, because a shard looks for expired holds only twice a second.
+- A call that timed out reported a follower's "not the leader" instead of the leader's reason.
+- Seed 173: the removal of a drained store was refused with "drain it first" if the store had just restarted and not yet opened its objects.
+
 ## Model
 
 `specs/old_disks.pml` has three members, logs of two entries, and three scenarios: an empty witness, a change of the list, and the removal

@@ -150,6 +150,26 @@ TEST_F(NodeFailureTest, TwoOfThreeMetaServersWithGoodDisksRecoverUnaided) {
   EXPECT_THAT(Run(client.WritePattern(file, kRange, 3)), IsOk());
 }
 
+TEST_F(NodeFailureTest, DrainedStoreIsRemovedJustAfterItsRestart) {
+  StartCluster();
+  ASSERT_THAT(Run(cluster_->CallCatalog(DrainNodeRequest{.name = "store-0"})), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountPlacementGroups("store-0") == 0; }));
+  GetHost("store-0").SetDiskLatency(50ms);  // Its first heartbeat leaves before it has opened its objects.
+  CutPowerAndRestart({"store-0"});
+  const auto is_opening = [&] {
+    return std::ranges::any_of(GetClusterStatus().nodes, [](const NodeStatus& node) {
+      return node.info.name == "store-0" && node.report.capacity_bytes == 0;
+    });
+  };
+  ASSERT_TRUE(cluster_->WaitUntil(is_opening, 3s, /*poll_interval=*/1ms));
+  GetHost("store-0").SetDiskStalled(true);
+  const Future<Status> removal = Start(cluster_->RemoveNode("store-0"));
+  cluster_->RunFor(600ms);
+  GetHost("store-0").SetDiskLatency(500us);
+  GetHost("store-0").SetDiskStalled(false);
+  EXPECT_THAT(Run(removal.Get()), IsOk());
+}
+
 class LostObjectTest : public NodeFailureTest {
  protected:
   // The stores lose the 20 objects that follow the first `intact_count`.

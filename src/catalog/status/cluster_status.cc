@@ -124,14 +124,16 @@ ClusterStatus SummarizeObservations(const CatalogReplica& replica, NodeMonitor& 
   return status;
 }
 
-// Completes when every live store has sent another heartbeat, or after kStoreReportTimeout.
+// Completes when every live store has reported its sizes again, or after kStoreReportTimeout. A store that is still
+// opening its objects reports none.
 Task<> WaitForStoreReports(CatalogReplica& replica, const NodeMonitor& monitor) {
   Runtime& runtime = replica.runtime();
   const TimePoint start_time = runtime.Now();
   const auto is_outdated = [&](const auto& entry) {
     const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(entry.first);
     return entry.second.kind == NodeKind::kStore && entry.second.is_live && entry.second.state != NodeState::kRemoved &&
-           (heartbeat == nullptr || heartbeat->receive_time < start_time);
+           (heartbeat == nullptr || heartbeat->receive_time < start_time ||
+            (heartbeat->report.capacity_bytes == 0 && heartbeat->report.nominal_capacity_bytes == 0));
   };
   while (runtime.Now() < start_time + kStoreReportTimeout &&
          std::ranges::any_of(replica.state().topology.nodes, is_outdated)) {
