@@ -26,7 +26,7 @@ def test_fstab_mounts_volumes_snapshots_and_channels(cluster, fuse):
     cluster.run("snapshot", "create", "shots", "monday")
     root = cluster.root
     entries = {"live": ("shots", "defaults,_netdev,gateway=gateway-1,io_timeout=30,x-systemd.a=b"),
-               "shots": ("shots", "ro,nofail,allow_split_io"), "monday": ("shots@monday", "defaults"),
+               "shots": ("shots", "ro,nofail,no_leases"), "monday": ("shots@monday", "defaults"),
                "channel": ("shots", "release,ro,site=site-0"), "invalid": ("shots", "noauto,colour=red")}
     with open(root / "fstab", "w") as fstab:
         for name, (source, options) in entries.items():
