@@ -73,9 +73,12 @@ def assert_holder_is_intact(holder, other_path):
 
 @requires_root
 @pytest.mark.parametrize(("signal_number", "includes_watchdog"), [
-    (signal.SIGTERM, True), pytest.param(signal.SIGKILL, False, marks=pytest.mark.old_kernel), (signal.SIGKILL, True)])
+    (signal.SIGTERM, True), pytest.param(signal.SIGKILL, False, marks=pytest.mark.old_kernel),
+    # Recent kernels end the notification's wait at SIGKILL.
+    pytest.param(signal.SIGKILL, True, marks=[pytest.mark.old_kernel, pytest.mark.guest_only, pytest.mark.xfail(
+        reason="connector-11: nothing ends the connection after SIGKILL of all processes",
+        raises=subprocess.TimeoutExpired)])])
 def test_mount_ends_while_a_notification_waits_for_a_page(cluster, tmp_path, signal_number, includes_watchdog):
-    """Unless the kernel makes that wait killable, SIGKILL for all three processes takes a forced unmount."""
     remote_path = cluster.mount("shots").path / "file"
     (tmp_path / "content").write_bytes(os.urandom(16 * MIB))
     cluster.run("import", tmp_path / "content", "shots:file")
@@ -103,8 +106,6 @@ def test_mount_ends_while_a_notification_waits_for_a_page(cluster, tmp_path, sig
                 readers[1].kill()
             for pid in [*(find_watchdogs(supervisor_pid) if includes_watchdog else []), supervisor_pid, server_pid]:
                 os.kill(pid, signal_number)
-            if includes_watchdog and signal_number == signal.SIGKILL:
-                subprocess.run(["umount", "--no-canonicalize", "--force", "--lazy", tmp_path], check=True)
             for reader in readers:
                 reader.wait(timeout=30)
         wait_until(lambda: not list_wait_channels(server_pid) and not list_wait_channels(supervisor_pid),

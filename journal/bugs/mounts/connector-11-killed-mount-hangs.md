@@ -20,4 +20,4 @@ is still queued. So the watchdog stays. The test is now `test_mount_ends_while_a
 The old strict expected failure passed by chance. The first guess was that background write-back had cleaned the pages, but `cachestat` showed 63
 of 64 still dirty in runs that passed. The notification's stack on Linux 7.3 has `invalidate_inode_pages2_range_killable`: that kernel can end the
 wait at SIGKILL, and then aborts the connection. On a loaded machine the old test passed in every run that reached its kill. Why it had mostly hung on an idle one was not
-traced. So the outcome depends on the kernel, and the test now checks only the remedy. Its case for the watchdog also runs on Linux 6.1.
+traced. So the expected failure now runs only on Linux 6.1, with a READ that is certain to be queued, and so does a case for the watchdog.

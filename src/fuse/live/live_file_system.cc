@@ -164,8 +164,9 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
   const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
-  if (Status status = CheckPidNamespace(request); !status.ok())
+  if (Status status = CheckPidNamespace(request); !status.ok()) {
     co_return co_await ReplyLookupError(request, lookup, status);
+  }
   const bool is_in_alias = connection().GetCurrentNode() != nodes_.GetNode(lookup.directory);
   if (!is_in_alias) moved_directories_.RecordUse(caller.thread_id(), lookup.directory);
   Result<Attributes> found = co_await resolver_.AnswerLookup(caller, lookup);

@@ -175,8 +175,9 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind ki
     RecordFailure(UnfinishedCause::kWriteFailed);
   };
   // Only `write` reports its end offset.
-  if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation)
+  if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation) {
     killed_writers_.SetAnnouncedSize(0);
+  }
   co_await BeginChange(thread_id);
   is_opening_ = false;
   const bool has_data = kind != ChangeKind::kAllocation && kind != ChangeKind::kTruncation;

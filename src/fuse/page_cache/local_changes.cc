@@ -22,8 +22,9 @@ Task<bool> PageCache::WaitForSizeChange(Attributes attributes) {
     const auto file = FindFile(attributes.inode);
     return (file ? *file : FindOrAddClosedFile(attributes)).size.max_bytes > attributes.size;
   };
-  if (!size_changes_.contains(attributes.inode) || IsCached(attributes.inode) || !may_have_larger_size())
+  if (!size_changes_.contains(attributes.inode) || IsCached(attributes.inode) || !may_have_larger_size()) {
     co_return false;
+  }
   while (size_changes_.contains(attributes.inode)) co_await size_change_ended_.Wait();
   co_return true;
 }

@@ -139,8 +139,9 @@ Task<Result<std::vector<InodeId>>> RecallManager::ListRecalledFiles(VolumeId vol
 void RecallManager::StartRecallsFor(const Mutation& mutation) {
   if (const auto* set = std::get_if<SetLock>(&mutation.operation)) {
     StartRecall({mutation.volume, LeaseKind::kLockDelegation, set->inode}, mutation.session);
-    if (IsCacheLock(set->lock.type))
+    if (IsCacheLock(set->lock.type)) {
       StartRecall({mutation.volume, LeaseKind::kWriteLease, set->inode}, mutation.session);
+    }
   }
   // The sender's own allowances are recalled too.
   for (const InodeId inode : shard_.state().queries().ListBlockingAllowances(mutation, runtime_.GetWallTime())) {

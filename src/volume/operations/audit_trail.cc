@@ -111,8 +111,9 @@ void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
 void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index) {
   WriteBehindStore& store = context.volume.store();
   const Key key = context.volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction, index);
-  if (std::optional<AuditRecord> record = LoadStored<AuditRecord>(store, key))
+  if (std::optional<AuditRecord> record = LoadStored<AuditRecord>(store, key)) {
     StoreAuditRecord(context, *std::move(record));
+  }
   store.Delete(key);
 }
 

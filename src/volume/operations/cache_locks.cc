@@ -91,8 +91,9 @@ std::vector<InodeId> ListFilesWithDirtyPages(LiveVolume& volume, InodeId first_i
   std::vector<InodeId> inodes;
   for (const CacheLock& lock : ListCacheLocks(volume, volume.MakeKey(VolumeTable::kLocks, first_inode),
                                               volume.MakeKey(VolumeTable::kLocks, end_inode))) {
-    if (lock.type == LockType::kExclusiveCache && LoadSession(volume, lock.holder).exists())
+    if (lock.type == LockType::kExclusiveCache && LoadSession(volume, lock.holder).exists()) {
       inodes.push_back(lock.inode);
+    }
   }
   return inodes;
 }
