@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "rpc/schema/volume_drain.h"
+
 namespace rowan {
 namespace {
 
@@ -24,7 +26,7 @@ struct RetainedCall {
 
 // A drain defers this creation like any other, but it can never succeed.
 Task<Status> SendProbe(VolumeClient& client) {
-  const CreateInode probe{.directory = InodeId(INT64_MAX), .name = "probe", .mode = S_IFREG};
+  const CreateInode probe{.directory = kDrainProbeDirectory, .name = "probe", .mode = S_IFREG};
   co_return (co_await client.Mutate(probe)).status();
 }
 

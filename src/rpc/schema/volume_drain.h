@@ -10,6 +10,9 @@ namespace rowan {
 inline constexpr Duration kMaxDrainRenewal = 2s;
 // Between two drains. In this time clients repeat their deferred mutations, which an open file may be waiting for.
 inline constexpr Duration kDrainPause = 1s;
+// A host detects a drain by a creation in this directory, which never exists. It counts as part of the live volume,
+// although its id has a branch tag: hosts of 0.4 send the same value.
+inline constexpr InodeId kDrainProbeDirectory{INT64_MAX};
 
 // For `duration`, mutations that would make another file unfinished fail with kVolumeHeld, as do unlinks and renames.
 // A drain is not replicated and no answer depends on it: the sender renews it, which also tells a new leader.

@@ -1,5 +1,6 @@
 #include "volume/operations/cut_effects.h"
 
+#include "rpc/schema/volume_drain.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/unfinished_files.h"
 
@@ -24,6 +25,11 @@ bool BeginsFile(LiveVolume& volume, SessionId session, const Operation& operatio
            volume.map.Load<Inode>(target.inode)->attributes.link_count > 0 &&
            !IsMarkedBy(volume, target.inode, session);
   });
+}
+
+bool IsInTransaction(const Operation& operation) {
+  const OperationTargets targets = GetProperties(operation).targets;
+  return !targets.empty() && GetBranchTag(targets.back().inode) && targets.back().inode != kDrainProbeDirectory;
 }
 
 DrainEffect GetOperationEffect(LiveVolume& volume, SessionId session, const Operation& operation) {
@@ -52,10 +58,7 @@ DrainEffect GetDrainEffect(LiveVolume& volume, const Mutation& mutation) {
     return DrainEffect::kExceedsSessionResults;
   }
   // A transaction is in a cut wholly or not at all. Where transactions are required, every other change fails.
-  const OperationTargets targets = GetProperties(mutation.operation).targets;
-  if (volume.header.transactions.are_required || (!targets.empty() && GetBranchTag(targets.back().inode))) {
-    return DrainEffect::kNone;
-  }
+  if (volume.header.transactions.are_required || IsInTransaction(mutation.operation)) return DrainEffect::kNone;
   const DrainEffect effect = GetOperationEffect(volume, mutation.session, mutation.operation);
   return effect == DrainEffect::kNone || IsImporting(volume, mutation.session) ? DrainEffect::kNone : effect;
 }
