@@ -228,6 +228,21 @@ def test_working_directory_that_was_entered_as_an_alias_keeps_its_path(mounts, m
     assert os.readlink("/proc/self/cwd") == str(local / "inner/outer")
 
 
+@pytest.mark.xfail(reason="history-6: the kernel does not repeat the lookup of mkdir", raises=AssertionError,
+                   strict=True)
+def test_mkdir_finds_moved_directory_beside_unrelated_renames(mounts):
+    local, remote = mounts
+    for name in ("review/shot", "approved"):
+        (local / name).mkdir(parents=True)
+    with rename_between_directories(local):
+        # It is a race, and the first ESTALE ends the test.
+        for source, target in [("review", "approved"), ("approved", "review")] * 500:
+            (remote / source / "shot").rename(remote / target / "shot")
+            with pytest.raises(OSError) as error:
+                os.mkdir(local / target / "shot")
+            assert errno.errorcode[error.value.errno] == "EEXIST"
+
+
 def test_mkdir_of_a_hidden_caller_finds_renamed_directory(uninspecting_mounts):
     local, remote = uninspecting_mounts
     (remote / "draft").mkdir()

@@ -1,6 +1,7 @@
 """The commands that `volume promote` prints leave the source's newest grants and releases, in any order."""
 
 import os
+import shutil
 
 import pytest
 
@@ -48,6 +49,29 @@ def test_interrupted_update_does_not_make_old_settings_the_newest(clusters):
     wait_until(lambda: "hourly" in standby.run("snapshot", "list", "legacy").stdout, "the snapshot has arrived")
     update.kill()
     update.wait()
+    recover_volumes(standby, VOLUMES)
+    assert list_grants(standby) == list_grants(primary)
+
+
+@pytest.mark.xfail(reason="restored-source: the restored catalog repeats log indexes", raises=AssertionError,
+                   strict=True)
+def test_settings_from_before_a_restore_of_the_source_are_not_the_newest(clusters):
+    primary, standby = clusters
+    primary.stop()
+    for name in primary.list_nodes():
+        shutil.copytree(primary.get_node_directory(name) / "data", primary.root / "backup" / name)
+    primary.start()
+    # More log entries than the restored catalog will have.
+    for index in range(50):
+        primary.run("access", "grant", f"vendor-{index}", "--volume", "*", "--write")
+    primary.run("mirror", "legacy", "--to", standby.config)
+    primary.stop()
+    for name in primary.list_nodes():
+        primary.wipe_node(name)
+        (primary.root / "backup" / name).rename(primary.get_node_directory(name) / "data")
+    primary.start()
+    primary.run("access", "grant", "farm", "--volume", "*")
+    primary.run("mirror", "assets", "--to", standby.config)
     recover_volumes(standby, VOLUMES)
     assert list_grants(standby) == list_grants(primary)
 

@@ -16,5 +16,4 @@ Tests: `test_paths_below_moved_directory_work_beside_other_renames`, `test_paths
 `test_uninspectable_caller_finds_moved_directory_beside_other_renames`, which is an expected failure for an absent name.
 
 Also open: `do_mkdirat` does not repeat a call whose lookup gave ESTALE. So `mkdir` of an existing directory gets that instead of EEXIST if its
-move fails, or if a hidden caller's lookup is refused after a rename. The expected failures are
-`test_mkdir_finds_moved_directory_beside_unrelated_renames` and `test_mkdir_of_a_hidden_caller_finds_renamed_directory`.
+move fails. The expected failure is `test_mkdir_finds_moved_directory_beside_unrelated_renames`.
