@@ -231,6 +231,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator9-2-promotion-revokes-a-live-pattern](bugs/mirrors/operator9-2-promotion-revokes-a-live-pattern.md): operator9-2: a promotion revoked the pattern grant of a volume in use
 - [operator9-4-replaced-placeholder-is-reported](bugs/mirrors/operator9-4-replaced-placeholder-is-reported.md): operator9-4: `fsck` and `status` reported a lost range that had been overwritten
 - [release-25-mirror-fails-during-publish](bugs/mirrors/release-25-mirror-fails-during-publish.md): `rowan mirror` failed while the mirror was being published
+- [restored-source](bugs/mirrors/restored-source.md): restored-source: settings from before a restore of the source count as the newest
 - [space8-1-old-settings-seem-newest](bugs/mirrors/space8-1-old-settings-seem-newest.md): space8-1: an interrupted update made a mirror's old settings the newest
 - [space8-2-mirror-of-another-cluster](bugs/mirrors/space8-2-mirror-of-another-cluster.md): space8-2: a mirror of another cluster contradicted a grant
 - [space8-3-lost-ranges-not-listed](bugs/mirrors/space8-3-lost-ranges-not-listed.md): A mirror did not list its files with lost ranges
@@ -265,6 +266,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB43-spurious-errors](bugs/mounts/KB43-spurious-errors.md): Spurious EINTR, ESTALE, EOVERFLOW and ENOSPC (open)
 - [KB46-memory-bounds](bugs/mounts/KB46-memory-bounds.md): KB46: memory has no single bound per NBD server or `mount --all`
 - [KB9-refused-open-on-old-mount](bugs/mounts/KB9-refused-open-on-old-mount.md): A mount that 0.2 created emptied a running program
+- [kernel-cache-start](bugs/mounts/kernel-cache-start.md): kernel-cache-start: a stopped mount and a starved caller can leave a directory's attributes stale
 - [killed-creator-leaves-file-open](bugs/mounts/killed-creator-leaves-file-open.md): A killed creator left its file `open`
 - [mount-15-stale-root-acl](bugs/mounts/mount-15-stale-root-acl.md): Under --all, the ACL of a volume's root was stale
 - [mount-16-lease-after-restart](bugs/mounts/mount-16-lease-after-restart.md): After a restart, a saved open file could not be renamed elsewhere
@@ -353,6 +355,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [core3-1-site-discards-whole-map](bugs/releases/core3-1-site-discards-whole-map.md): core3-1: a site discards its whole map for a damaged shard's
 - [core3-4-host-cache-keeps-zeros](bugs/releases/core3-4-host-cache-keeps-zeros.md): A host's caches kept the zeros of a damaged site map
 - [core4-1-peers-spread-zeros](bugs/releases/core4-1-peers-spread-zeros.md): A cache group wrote a damaged map's zeros into a new disk cache
+- [drain-probe-in-a-transaction](bugs/releases/drain-probe-in-a-transaction.md): A mount's probe of a drain counted as part of a transaction
 - [KB20-orphaned-job-mixes-releases](bugs/releases/KB20-orphaned-job-mixes-releases.md): An orphaned job mixed releases
 - [KB47-cache-group-behind-slow-site](bugs/releases/KB47-cache-group-behind-slow-site.md): KB47: cache groups collapse behind a slow site
 - [meta-C-release-has-zeros](bugs/releases/meta-C-release-has-zeros.md): meta-C: a release has zeros for file data
@@ -405,6 +408,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [history2-1-leader-avoids-unreachable-store](bugs/servers/history2-1-leader-avoids-unreachable-store.md): A cut link to a shard's leader emptied a store
 - [history2-2-cut-link-between-stores](bugs/servers/history2-2-cut-link-between-stores.md): A cut link between two stores delayed overwrites
 - [history4-1-watch-outlives-move](bugs/servers/history4-1-watch-outlives-move.md): A watch outlived a volume's move, and mappings stayed stale
+- [incomplete-holes](bugs/servers/incomplete-holes.md): incomplete-holes: the real holes of a file that lacks map records give EIO
 - [kb25-late-administrative-command](bugs/servers/kb25-late-administrative-command.md): A command applied after it had failed
 - [kb27-status-omissions](bugs/servers/kb27-status-omissions.md): `status` missed a revocation, lost objects and bind mounts
 - [kb3-old-meta-disk](bugs/servers/kb3-old-meta-disk.md): An old meta disk and an unreachable server lost a write
