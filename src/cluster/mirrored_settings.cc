@@ -149,8 +149,9 @@ bool HaveSameTarget(const Grant& left, const Grant& right) {
 
 const Grant* FindGrantForTarget(const MirroredSettings& settings, const Grant& grant) {
   for (const MirroredSetting& setting : settings.entries) {
-    if (const auto* other = std::get_if<Grant>(&setting); other != nullptr && HaveSameTarget(*other, grant))
+    if (const auto* other = std::get_if<Grant>(&setting); other != nullptr && HaveSameTarget(*other, grant)) {
       return other;
+    }
   }
   return nullptr;
 }

@@ -226,8 +226,9 @@ Task<Result<UploadReservation>> GatewayWorker::HandleReserveUploads(const PeerId
 Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& peer, MutateRequest request) {
   Mutation& mutation = request.mutation;
   ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
-  if (IsAboutTransactions(mutation.operation))
+  if (IsAboutTransactions(mutation.operation)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
+  }
   if (request.uploaded_range) {
     context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }

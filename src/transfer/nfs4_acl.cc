@@ -31,8 +31,9 @@ Status CheckNfs4AclMatchesMode(std::string_view acl) {
     if (!type || !name_bytes || *name_bytes > acl.size()) return truncated;
     const std::string_view principal = acl.substr(0, *name_bytes);
     acl.remove_prefix(std::min<size_t>(acl.size(), (*name_bytes + 3) / 4 * 4));
-    if (*type > kAccessDeniedType || principal == "OWNER@" || principal == "GROUP@" || principal == "EVERYONE@")
+    if (*type > kAccessDeniedType || principal == "OWNER@" || principal == "GROUP@" || principal == "EVERYONE@") {
       continue;
+    }
     return MakeError(ErrorCode::kNotSupported,
                      "its NFSv4 ACL has an entry for {:?}, which a volume cannot enforce: copy it without that ACL, as "
                      "from an NFSv3 mount, and set a POSIX ACL with setfacl",

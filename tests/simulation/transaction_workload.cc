@@ -19,8 +19,9 @@ class TransactionWorkload final : public Workload {
     if (!context_.CheckStatus(client, "mkdir", created.status())) co_return;
     asset_ = created->attributes->inode;
     revisions_[1] = {.generation = 1, .may_commit = true};
-    for (const char* name : kTileNames)
+    for (const char* name : kTileNames) {
       context_.CheckStatus(client, "set-up", co_await CreateTile(client, asset_, name, 1));
+    }
   }
 
   Task<> RunWrite(SimulatedClient& client) override {
@@ -166,8 +167,9 @@ class TransactionWorkload final : public Workload {
     for (;; co_await client.runtime().Sleep(5ms)) {
       ROWAN_CO_ASSIGN_OR_RETURN(TransactionList list, co_await client.reader().RunQuery(ListTransactionsQuery{id}));
       if (list.transactions.empty()) co_return MakeError(ErrorCode::kNotFound, "transaction {} is unknown", id);
-      if (list.transactions.front().state != TransactionState::kCommitting)
+      if (list.transactions.front().state != TransactionState::kCommitting) {
         co_return std::move(list.transactions.front());
+      }
     }
   }
 

@@ -90,8 +90,9 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity&
       ROWAN_CO_RETURN_IF_ERROR(found->second.status);
     }
     const auto found = state.volumes.find(outcome.volume);
-    if (found == state.volumes.end())
+    if (found == state.volumes.end()) {
       co_return MakeError(ErrorCode::kStale, ErrorCause::kVolumeDeleted, "volume {:?} was deleted", request.name);
+    }
     if (found->second.phase != VolumePhase::kCreating) co_return found->second.info;
   } while (co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline) && replica_.CheckLeadership().ok());
   co_return MakeError(

@@ -87,8 +87,9 @@ Status AddQuotaRemovals(AdminClient& admin, const VolumeInfo& volume, const Mirr
   std::set<std::optional<uint32_t>> recovered_users;
   for (const MirroredQuota& quota : ListEntries<MirroredQuota>(settings)) recovered_users.insert(quota.user_id);
   const auto add_removal = [&](std::optional<uint32_t> user_id) {
-    if (!recovered_users.contains(user_id))
+    if (!recovered_users.contains(user_id)) {
       commands.push_back(MakeQuotaCommandPrefix(volume.name, user_id) + " --remove");
+    }
   };
   for (std::optional<uint32_t> first_user_id = 0; first_user_id;) {
     ROWAN_ASSIGN_OR_RETURN(const UserQuotaPage page,

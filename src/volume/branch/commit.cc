@@ -150,8 +150,9 @@ Status AdvanceCommit(const OperationContext& context, const AdvanceCommitCommand
 }
 
 Version ExcludeHiddenUnlinks(const VolumeHeader& header, Version reported_version) {
-  if (const Version snapshot = header.map.branches.merge_snapshot)
+  if (const Version snapshot = header.map.branches.merge_snapshot) {
     reported_version = std::min(reported_version, snapshot);
+  }
   const auto& intervals = header.transactions.merge_intervals;
   const auto interval = intervals.upper_bound(reported_version);
   return interval != intervals.end() ? std::min(reported_version, interval->second) : reported_version;

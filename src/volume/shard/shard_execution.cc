@@ -397,8 +397,9 @@ Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
 }
 
 Empty CommandExecutor::Execute(const CompareReplicasCommand& command) {
-  if (command.are_equal)
+  if (command.are_equal) {
     shard_.store.Put(Key(Table::kReplicasCompared), feature_version_ >= kFeatureVersion5 ? "m" : "");
+  }
   return {};
 }
 
