@@ -58,6 +58,10 @@ A longer merge changes records at versions at which clients still see the old on
 moment in time, and would have given wrong answers: the "unchanged" answer for cached extents, and a session's report
 that it no longer uses what was unlinked up to a version (I14). `TransactionTable` keeps what corrects both.
 
+The first conflict rules compared a directory's permissions only if the transaction had changed them too. A user whose
+access had been revoked could then go on changing files in a transaction that was already open, and commit. Now a directory
+at or above a change conflicts if it has lost a permission bit that the change needed, or has another owner, group or ACL.
+
 The request to commit is a mutation, and its outcome is a query. A request without a sequence number would be simpler,
 but its delayed duplicate could commit what the user has half changed after a refusal.
 

@@ -12,7 +12,7 @@ std::string_view DescribeProblem(CommitProblemKind kind) {
     case CommitProblemKind::kUnfinished:
       return "is unfinished, and must be written again or removed";
     case CommitProblemKind::kChanged:
-      return "has also been changed outside the transaction";
+      return "has also been changed outside the transaction, in its content, name or permissions";
     case CommitProblemKind::kNotEmpty:
       return "is removed, but has got an entry outside the transaction";
     case CommitProblemKind::kMovedOut:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "rpc/schema/permission_rules.h"
 #include "volume/branch/commit.h"
 #include "volume/map/extent_editor.h"
 #include "volume/operations/audit_trail.h"
@@ -48,7 +49,7 @@ void BranchValidator::ReportRevert() {
 void BranchValidator::CheckEntry(const RecordKey& key) {
   const EntryChange change(volume_.map, branch_, key);
   if (!change.IsChanged()) return;
-  CheckLocation(key.inode);
+  CheckLocation(key.inode, /*changes_entries=*/true);
   const InodeId directory = RemoveBranchTag(key.inode);
   const Entry* live = change.base == nullptr && volume_.map.FindInBase<Inode>(branch_, directory) == nullptr
                           ? nullptr
@@ -137,7 +138,7 @@ void BranchValidator::CheckOwnerQuota(const InodeChange& change) {
   }
 }
 
-void BranchValidator::CheckLocation(InodeId directory) {
+void BranchValidator::CheckLocation(InodeId directory, bool changes_entries) {
   if (std::exchange(last_located_directory_, directory) == directory) return;
   const auto report = [&](CommitProblemKind kind) { Report(kind, volume_.map.Load<Inode>(directory).value); };
   std::set<InodeId> descendants;
@@ -145,11 +146,41 @@ void BranchValidator::CheckLocation(InodeId directory) {
     const InodeChange change(volume_.map, branch_, AddBranchTag(commit_.tag, id));
     const bool is_created = change.own.exists() && change.base == nullptr;
     if (!is_created && !IsLinked(&change.LoadLive().value)) return report(CommitProblemKind::kRemoved);
-    if (id == branch_.root) return;
+    CheckAccess(id, changes_entries && descendants.empty());
+    if (id == branch_.root) {
+      for (; id != kRootInode && id; ++work_count_) {
+        id = volume_.map.Load<Inode>(id)->parent;
+        CheckAccess(id, /*changes_entries=*/false);
+      }
+      return;
+    }
     if (id == kRootInode) return report(CommitProblemKind::kMovedOut);
     if (!descendants.insert(id).second) return report(CommitProblemKind::kCycle);
     const bool has_own_parent = is_created || (!change.IsRemoved() && change.IsMoved());
     id = has_own_parent ? RemoveBranchTag(change.own->parent) : change.LoadLive()->parent;
+  }
+}
+
+void BranchValidator::CheckAccess(InodeId directory, bool changes_entries) {
+  VolumeMap& map = volume_.map;
+  const Inode* base = map.FindInBase<Inode>(branch_, directory);
+  if (base == nullptr) return;
+  const Inode& live = map.Load<Inode>(directory).value;
+  const auto get_acl = [&](const Inode& inode, Version snapshot) -> std::string_view {
+    const Xattrs* xattrs = inode.attributes.has_xattrs ? map.Find<Xattrs>(snapshot, directory) : nullptr;
+    if (xattrs == nullptr) return {};
+    const auto acl = xattrs->values.find(kAccessAclName);
+    return acl != xattrs->values.end() ? acl->second : std::string_view();
+  };
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
+  const Attributes& before = base->attributes;
+  const Attributes& after = live.attributes;
+  const uint32_t restricted_bits = (before.mode & ~after.mode & ACCESSPERMS) | (after.mode & ~before.mode & S_ISVTX);
+  if ((restricted_bits & (changes_entries ? kSearchBits | kWriteBits | S_ISVTX : kSearchBits)) != 0 ||
+      before.user_id != after.user_id || before.group_id != after.group_id ||
+      get_acl(*base, branch_.base) != get_acl(live, Version())) {
+    Report(CommitProblemKind::kChanged, live);
   }
 }
 

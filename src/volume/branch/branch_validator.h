@@ -1,7 +1,8 @@
 // Finds the reasons for which a branch cannot be merged into the live volume: the rules of CommitProblemKind.
 //
 // A name or file conflicts if both sides have changed it since the base. A directory is compared by its parts, so both
-// may change different names in it. Reads, and the times of directories, never conflict.
+// may change different names in it. Reads, and the times of directories, never conflict. Hosts check
+// permissions against the branch, so a live directory that has been restricted since the base conflicts too.
 #pragma once
 
 #include "volume/branch/branch_changes.h"
@@ -28,8 +29,11 @@ class BranchValidator {
   bool CheckFile(const InodeChange& change);
   void CheckMarks(const InodeChange& change);
   void CheckOwnerQuota(const InodeChange& change);
-  // Checks that the tagged `directory` will be below the branch's root, after the merge.
-  void CheckLocation(InodeId directory);
+  // Checks that the tagged `directory` will be below the branch's root after the merge, and that no access to it has
+  // been revoked since the base.
+  void CheckLocation(InodeId directory, bool changes_entries = false);
+  // Reports the live `directory` if somebody may have lost a permission that the branch's changes needed.
+  void CheckAccess(InodeId directory, bool changes_entries);
   bool IsBelowRoot(InodeId directory);
   bool IsLocked(const InodeChange& change);
   // Returns true if the leader must first recall a lease on `inode`.

@@ -51,10 +51,10 @@ Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVol
                   .inode_count = usage.inode_count,
                   .snapshot_count = header.snapshot_name_count,
                   .deleted_snapshot_count = header.deleted_snapshot_count};
-    if (!request.includes_backups) continue;
     VolumeSpace& space = spaces[id];
-    AddBackupTimes(volume, space);
     space.requires_transactions = header.transactions.are_required;
+    if (!request.includes_backups) continue;
+    AddBackupTimes(volume, space);
     space.idlest_transaction = FindIdlestTransaction(volume);
     space.transaction_count = header.transactions.open_transactions.size();
   }

@@ -63,7 +63,8 @@ struct ModelTransaction : TestTransaction {
 struct MergeResult {
   Tree tree;
   bool has_conflict = false;
-  bool may_conflict = false;  // One of several links of a changed file has left the directory.
+  bool may_conflict =
+      false;  // A link of a changed file has left the root, or a directory above a change has other permissions.
 };
 
 InodeId FindEntry(const Node& directory, const std::string& name) {
@@ -120,6 +121,12 @@ MergeResult Merge(const ModelTransaction& transaction, const Tree& live) {
     (parents.size() == 1 && ListDescendants(own, root).contains(id) ? result.has_conflict : result.may_conflict) |=
         has_left;
   }
+  changed_files.merge(changed_directories);
+  for (const auto& [id, base] : transaction.base) {
+    if (!S_ISDIR(base.mode) || !live.contains(id) || live.at(id).xattr == base.xattr) continue;
+    result.may_conflict |= std::ranges::any_of(ListDescendants(result.tree, id),
+                                               [&](InodeId descendant) { return changed_files.contains(descendant); });
+  }
   return result;
 }
 
@@ -148,8 +155,9 @@ class TransactionModelTest : public testing::TestWithParam<int> {
         node.entries[entry.name] = RemoveBranchTag(entry.attributes.inode);
         ASSERT_EQ(GetBranchTag(entry.attributes.inode), GetBranchTag(id));
         link_count += S_ISDIR(entry.attributes.mode);
-        if (S_ISDIR(entry.attributes.mode))
+        if (S_ISDIR(entry.attributes.mode)) {
           EXPECT_EQ(view.RunQuery(LookupQuery{entry.attributes.inode, ".."})->inode, id);
+        }
         ReadNode(view, entry.attributes.inode, tree, missing_links);
       }
       EXPECT_EQ(attributes->link_count, link_count);
@@ -160,8 +168,9 @@ class TransactionModelTest : public testing::TestWithParam<int> {
     node.size = attributes->size / kUnitBytes;
     for (const Extent& extent : view.ListExtents(id)) {
       const std::vector<uint64_t> tokens = ReadTokens(extent.source);
-      for (size_t index = 0; index < tokens.size(); ++index)
+      for (size_t index = 0; index < tokens.size(); ++index) {
         node.units[extent.file_offset / kUnitBytes + index] = tokens[index];
+      }
     }
   }
 

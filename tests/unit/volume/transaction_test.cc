@@ -127,6 +127,24 @@ TEST_F(TransactionTest, RenamesThatFormACycleConflict) {
   EXPECT_EQ(Commit(), (Problems{{kCycle, "/asset/second"}, {kCycle, "/asset/second/sub"}}));
 }
 
+TEST_F(TransactionTest, APermissionThatItsChangesNeededMustNotBeRevoked) {
+  Run(RemoveEntry{transaction_.Map(sub_), "deep"});
+  const auto expect_conflict = [&](SetAttributes restriction, const std::string& path) {
+    Run(restriction);
+    EXPECT_EQ(Commit(), (Problems{{kChanged, path}}));
+    Run(SetAttributes{.inode = restriction.inode, .mode = 0755, .group_id = 0});
+  };
+  expect_conflict({.inode = sub_, .mode = 0555}, "/asset/sub");
+  expect_conflict({.inode = sub_, .mode = 01755}, "/asset/sub");
+  expect_conflict({.inode = sub_, .group_id = 7}, "/asset/sub");
+  expect_conflict({.inode = asset_, .mode = 0700}, "/asset");
+  expect_conflict({.inode = kRootInode, .mode = 0700}, "/");
+  Run(SetAttributes{.inode = sub_, .mode = 0777});
+  Run(SetAttributes{.inode = asset_, .mode = 0555});
+  Run(SetAttributes{.inode = other_, .mode = 0});
+  EXPECT_EQ(Commit(), Problems());
+}
+
 TEST_F(TransactionTest, ARevertConflicts) {
   shard_.CreateSnapshot("target");
   WriteFile(transaction_.root, "new");
@@ -238,6 +256,7 @@ TEST_F(TransactionTest, TheEndOfASessionAbortsOnlyWhatIsBoundToIt) {
 
 TEST_F(TransactionTest, RequiredTransactionsRefuseOtherChanges) {
   ASSERT_TRUE(shard_.Apply(SetTransactionModeCommand{kGroup, kVolume, /*are_required=*/true}).ok());
+  EXPECT_TRUE(shard_.state->queries().MeasureSpace(ListVolumeSpaceRequest{kGroup})->at(kVolume).requires_transactions);
   EXPECT_EQ(shard_.Mutate(RemoveEntry{asset_, "tile"}).code(), ErrorCode::kReadOnly);
   EXPECT_EQ(shard_.Mutate(MarkImport{"/asset"}).code(), ErrorCode::kReadOnly);
   transaction_ = Begin(shard_, {kRootInode});
