@@ -63,8 +63,8 @@ struct ModelTransaction : TestTransaction {
 struct MergeResult {
   Tree tree;
   bool has_conflict = false;
-  bool may_conflict =
-      false;  // A link of a changed file has left the root, or a directory above a change has other permissions.
+  // A link of a changed file has left the root, or a directory above a change has other permissions.
+  bool may_conflict = false;
 };
 
 InodeId FindEntry(const Node& directory, const std::string& name) {
