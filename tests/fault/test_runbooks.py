@@ -109,8 +109,13 @@ def test_disk_is_lost(create_small_cluster):
             assert sorted(path.name for path in data_directory.iterdir()) == ["identity", "identity.copy"]
             cluster.start_node(name)
             runbook.wait_for_success("rowan status --check")
-    # The restored nodes now have the only copy, and half of the quorum.
-    cluster.kill_nodes("store-1", "store-2", "meta-1")
+    # The restored store now has the only copy.
+    cluster.kill_nodes("store-1", "store-2")
+    clear_caches(cluster)
+    assert export_file(cluster) == CONTENT
+    # The restored nodes are now half of the quorum of voters, and half of the quorum of witnesses.
+    cluster.start_node("store-2")
+    cluster.kill_nodes("meta-1")
     clear_caches(cluster)
     assert export_file(cluster) == CONTENT
 
@@ -170,6 +175,8 @@ def test_stores_are_full(create_small_cluster):
     for volume in ("old", "shots"):
         import_file(cluster, f"{volume}:/large", CONTENT * 20)
     cluster.run("volume", "delete", "old", "--force")
+    cluster.run("snapshot", "create", "shots", "sunday")
+    cluster.run("snapshot", "delete", "shots", "sunday")
     cluster.run("snapshot", "create", "shots", "monday")
     standby = create_small_cluster()
     standby.run("volume", "delete", "shots", "--force")
@@ -184,7 +191,9 @@ def test_stores_are_full(create_small_cluster):
         assert json.loads(runbook.run("rowan volume list", "--json").stdout)[0]["snapshot_bytes"] >= 20 * MIB
         assert json.loads(runbook.run("rowan volume usage", "--json").stdout)[0]["used_bytes"] >= MIB
         [snapshot] = json.loads(runbook.run("rowan snapshot list VOLUME", "--json", VOLUME="shots").stdout)
-        runbook.run("rowan snapshot delete VOLUME NAME", VOLUME="shots", NAME=snapshot["name"])
+        runbook.run("rowan snapshot delete VOLUME NAME --purge", VOLUME="shots", NAME=snapshot["name"])
+        wait_until(lambda: "sunday" in runbook.run("rowan status", check=False).stdout, "the status names it", TIMEOUT)
+        runbook.run("rowan snapshot purge VOLUME NAME", VOLUME="shots", NAME="sunday")
         assert "`rowan mirror shots --detach`" in runbook.run("rowan snapshot list VOLUME", VOLUME="shots").stdout
         runbook.run("rowan mirror VOLUME --detach", VOLUME="shots")
         runbook.run("rowan release retain CHANNEL COUNT", CHANNEL="shots", COUNT=1)
