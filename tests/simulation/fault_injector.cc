@@ -465,10 +465,7 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
   };
   Status removed;
   while (!(removed = co_await cluster_.RemoveNode(name)).ok()) {
-    // A store that has just started may open its log before the next status, which then shows no cause.
-    const bool is_starting =
-        removed.code == ErrorCode::kBusy && removed.message.find("has not opened its log") != std::string::npos;
-    if (!is_starting && !lacks_leader_or_voters(removed)) {
+    if (!lacks_leader_or_voters(removed)) {
       // A store that was down may have returned with objects. Then the status must show that too, and the drain goes
       // on.
       if (removed.code != ErrorCode::kBusy || cluster_.GetNode(name).kind != NodeKind::kStore) break;

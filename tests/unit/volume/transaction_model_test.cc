@@ -12,11 +12,12 @@ constexpr uint32_t kUnitBytes = 64 * kKiB;
 
 struct Node {
   bool operator==(const Node& other) const {
-    return std::tie(mode, xattr, entries, size, units) ==
-           std::tie(other.mode, other.xattr, other.entries, other.size, other.units);
+    return std::tie(mode, user_id, xattr, entries, size, units) ==
+           std::tie(other.mode, other.user_id, other.xattr, other.entries, other.size, other.units);
   }
 
   uint32_t mode = 0;
+  uint32_t user_id = 0;
   std::string xattr;
   std::map<std::string, InodeId> entries;
   uint64_t size = 0;                   // In units.
@@ -63,7 +64,7 @@ struct ModelTransaction : TestTransaction {
 struct MergeResult {
   Tree tree;
   bool has_conflict = false;
-  // A link of a changed file has left the root, or a directory above a change has other permissions.
+  // A link of a changed file has left the root, or a directory above a change has lost its owner or a w or x bit.
   bool may_conflict = false;
 };
 
@@ -74,9 +75,15 @@ InodeId FindEntry(const Node& directory, const std::string& name) {
 
 // Returns false after a conflict.
 bool MergeDirectory(const Node& base, const Node& own, Node& live) {
-  const bool has_own_permissions = std::tie(own.mode, own.xattr) != std::tie(base.mode, base.xattr);
-  if (has_own_permissions && std::tie(live.mode, live.xattr) != std::tie(base.mode, base.xattr)) return false;
-  if (has_own_permissions) std::tie(live.mode, live.xattr) = std::tie(own.mode, own.xattr);
+  const bool has_own_permissions =
+      std::tie(own.mode, own.user_id, own.xattr) != std::tie(base.mode, base.user_id, base.xattr);
+  if (has_own_permissions &&
+      std::tie(live.mode, live.user_id, live.xattr) != std::tie(base.mode, base.user_id, base.xattr)) {
+    return false;
+  }
+  if (has_own_permissions) {
+    std::tie(live.mode, live.user_id, live.xattr) = std::tie(own.mode, own.user_id, own.xattr);
+  }
   std::map<std::string, InodeId> names = own.entries;
   names.insert(base.entries.begin(), base.entries.end());
   for (const auto& [name, unused] : names) {
@@ -123,7 +130,8 @@ MergeResult Merge(const ModelTransaction& transaction, const Tree& live) {
   }
   changed_files.merge(changed_directories);
   for (const auto& [id, base] : transaction.base) {
-    if (!S_ISDIR(base.mode) || !live.contains(id) || live.at(id).xattr == base.xattr) continue;
+    if (!S_ISDIR(base.mode) || !live.contains(id)) continue;
+    if (live.at(id).user_id == base.user_id && (base.mode & ~live.at(id).mode & 0333) == 0) continue;
     result.may_conflict |= std::ranges::any_of(ListDescendants(result.tree, id),
                                                [&](InodeId descendant) { return changed_files.contains(descendant); });
   }
@@ -148,6 +156,7 @@ class TransactionModelTest : public testing::TestWithParam<int> {
     const Result<Attributes> attributes = view.RunQuery(GetAttributesQuery{id});
     ASSERT_EQ(attributes.status(), Status());
     node.mode = attributes->mode;
+    node.user_id = attributes->user_id;
     if (const Result<std::string> xattr = view.RunQuery(GetXattrQuery{id, "user.a"}); xattr.ok()) node.xattr = *xattr;
     if (S_ISDIR(node.mode)) {
       uint32_t link_count = 2;
@@ -217,6 +226,7 @@ class TransactionModelTest : public testing::TestWithParam<int> {
     if (!result.ok()) return;
     const InodeId id = RemoveBranchTag(result->attributes->inode);
     tree[id].mode = mode;
+    tree[id].user_id = result->attributes->user_id;
     tree[directory].entries[name] = id;
   }
 
@@ -257,9 +267,8 @@ class TransactionModelTest : public testing::TestWithParam<int> {
     bool is_changed = false;
     if (choice == 9) {
       node.mode = (node.mode & S_IFMT) | Draw(0777);
-      is_changed = mutate(SetAttributes{.inode = map(id), .mode = node.mode, .user_id = uint32_t(1 + Draw(3))});
-      // The model has no owners, so the permissions must differ in what it has.
-      if (is_changed) ASSERT_TRUE(mutate(SetXattr{map(id), "user.a", node.xattr = std::to_string(revision)}));
+      node.user_id = 1 + Draw(3);
+      is_changed = mutate(SetAttributes{.inode = map(id), .mode = node.mode, .user_id = node.user_id});
     } else if (choice == 10) {
       is_changed = mutate(SetXattr{map(id), "user.a", node.xattr = std::to_string(revision)});
     } else if (choice == 11) {
