@@ -6,7 +6,6 @@
 #include "base/log.h"
 #include "cluster/grant_table.h"
 #include "cluster/load_meter.h"
-#include "cluster/missing_clock_reports.h"
 #include "cluster/node_checker.h"
 #include "cluster/record_saver.h"
 #include "cluster/topology_change.h"
@@ -162,7 +161,6 @@ Task<Status> ClusterView::State::LoadDiskId() {
 }
 
 void ClusterView::State::RegisterHandlers() {
-  RegisterMissingClockHandlers(runtime, rpc_server);
   rpc_server.Register<GetWitnessRecordRequest>(
       [this](const PeerIdentity&, GetWitnessRecordRequest request) -> Task<Result<CommitPoint>> {
         const auto found = commit_points.find(request.group);

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "cluster/missing_clock_reports.h"
 #include "cluster/topology_change.h"
 #include "node/directory_identity.h"
 #include "runtime/record_file.h"
@@ -61,6 +62,9 @@ Task<Status> Node::Start() {
   cluster_view_.SetReportFiller(
       [](NodeReport& report) { report.AddProblem(Severity::kDegraded, "is recovering its data"); });
   tasks_.Spawn(FollowFeatureVersion());
+  if (config_.self.kind == NodeKind::kGateway || config_.self.kind == NodeKind::kSite) {
+    RegisterMissingClockHandlers(runtime_, rpc_server_);
+  }
   switch (config_.self.kind) {
     case NodeKind::kMeta:
       co_return co_await StartMetaServer();
