@@ -13,7 +13,7 @@ from mount_support import acquire_leases, run, run_concurrently
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src/base"
 DBENCH_LOAD_PATH = "/usr/share/dbench/client.txt"
 STRESSORS = ("access chdir chmod chown copy-file dentry dir dirdeep dirmany fallocate fcntl filename flock fpunch "
-             "getdent hdd iomix link lockf lockofd mknod msync open rename seek symlink touch utime xattr").split()
+             "getdent hdd iomix link lockf lockofd mknod open rename seek symlink touch utime xattr").split()
 
 
 def capture_output(*command, **options):
@@ -116,6 +116,12 @@ def test_stress_ng_verifies_its_file_system_stressors(mounts, stressors):
     limits = "--copy-file-bytes 128M --fallocate-bytes 2M --hdd-bytes 2M --iomix-bytes 2M --dentries 50 --dir-dirs 64"
     run("stress-ng", "--verify", "--timeout", 5, "--temp-path", mounts[0], *arguments, *limits.split(), cwd=mounts[0])
     assert os.listdir(mounts[1]) == []
+
+
+def test_stress_ng_verifies_msync_of_a_mappable_file(shots_cluster):
+    root = shots_cluster.mount("shots", "--mappable-files", "*").path
+    run("stress-ng", "--verify", "--timeout", 5, "--temp-path", root, "--msync", 1, "--msync-ops", 100, cwd=root)
+    assert os.listdir(shots_cluster.mount("shots").path) == []
 
 
 def test_dbench_runs_without_errors(mounts):
