@@ -20,7 +20,7 @@ import pytest
 from harness import ROWAN_BINARY, Client, stop_process, wait_until
 from mount_support import MIB, expect_errno, start_python
 from page_cache_support import pause_nodes
-from takeover_support import CHANGING_SCRIPT, RESTARTS, is_locked
+from takeover_support import CHANGING_SCRIPT, RESTARTS, check_unlock_of_inherited_lost_ranges, is_locked
 
 SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "1"]
 
@@ -52,6 +52,12 @@ def test_open_files_and_locks_stay(shots_cluster, restart):
     wait_until(lambda: is_locked(other.path / "frame") == [False, False], "closing has ended the locks")
     assert (other.path / "frame").read_bytes() == b"before after"
     wait_until(lambda: shots_cluster.try_json("volume", "unfinished", "shots") == [], "closing has finished the file")
+
+
+def test_unlock_of_the_last_lost_range_ends_errors_after_a_takeover(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    check_unlock_of_inherited_lost_ranges(cluster.mount("shots"), cluster.mount("shots"), Client.start)
 
 
 # An old kernel splits the largest appends.

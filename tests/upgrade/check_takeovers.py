@@ -11,6 +11,7 @@ import pytest
 from harness import ROWAN_BINARY, wait_until
 from harness.processes import CommandError
 from mount_support import expect_errno, requires_root, run
+from takeover_support import check_unlock_of_inherited_lost_ranges
 from upgrade_support import NEW_RELEASE, SMALL_CLUSTER, iterate_upgrade_phases, run_task
 from workload import generate_data
 
@@ -29,6 +30,14 @@ def old_cluster(create_old_cluster, tmp_path):
     cluster.run("release", "publish", "assets")
     cluster.run("snapshot", "create", "assets", "approved")
     return cluster
+
+
+@pytest.fixture
+def old_kernel(tmp_path):
+    """A command prefix with a mock of Linux 4.18, on which the previous release allows no shared mappings."""
+    run("gcc", "-shared", "-fPIC", f'-DBLOCKED_READS_PATH="{tmp_path}/blocked_reads"', "-o", tmp_path / "mock.so",
+        Path(__file__).parents[1] / "integration/mock_linux_4_18.c")
+    return ["env", f"LD_PRELOAD={tmp_path}/mock.so"]
 
 
 def take_over(client, command_prefix=NEW_RELEASE):
@@ -58,10 +67,8 @@ def test_read_only_mounts_are_taken_over_while_in_use(old_cluster, old_release):
 
 
 @pytest.mark.parametrize("options", [(), ("--write-back",), ("--kernel-cache",)], ids=str)
-def test_writable_mount_without_shared_mappings_is_taken_over_while_in_use(old_cluster, old_release, tmp_path, options):
-    run("gcc", "-shared", "-fPIC", f'-DBLOCKED_READS_PATH="{tmp_path}/blocked_reads"', "-o", tmp_path / "mock.so",
-        Path(__file__).parents[1] / "integration/mock_linux_4_18.c")
-    old_kernel = ["env", f"LD_PRELOAD={tmp_path}/mock.so"]
+def test_writable_mount_without_shared_mappings_is_taken_over_while_in_use(old_cluster, old_release, old_kernel,
+                                                                           options):
     cluster = old_cluster
     observer = cluster.mount("assets").path
     for phase in iterate_upgrade_phases(cluster):
@@ -83,6 +90,16 @@ def test_writable_mount_without_shared_mappings_is_taken_over_while_in_use(old_c
                     fcntl.flock(observed, fcntl.LOCK_SH | fcntl.LOCK_NB)
         run_task(live.path, observer, f"task-{phase}", uses_mapping=phase == "confirmed")
         wait_until(lambda: cluster.run_json("volume", "unfinished", "assets") == [], "the files are finished")
+
+
+def test_unlock_of_the_last_lost_range_ends_errors_after_a_takeover(create_cluster, old_release, old_kernel):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    other = cluster.mount("shots")
+    cluster.command_prefix = [*old_kernel, *old_release]
+    live = cluster.mount("shots")
+    cluster.command_prefix = NEW_RELEASE
+    check_unlock_of_inherited_lost_ranges(live, other, lambda client: take_over(client, old_kernel))
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="the previous release allows shared mappings from Linux 6.6 on")
