@@ -65,26 +65,30 @@ def test_status_counts_virtual_hosts_that_use_leases_without_a_clock(shots_clust
     assert ("without a hypervisor's clock: 1" in shots_cluster.run("status").stdout) == (expected_count == 1)
 
 
-@pytest.mark.parametrize("clock_name", ["KVM virtual PTP", "hyperv"])
+@pytest.mark.parametrize("clock_name", ["KVM virtual PTP", "hyperv", pytest.param(
+    "another clock", marks=pytest.mark.xfail(
+        reason="KB18: a paused guest without a hypervisor's clock uses an expired lease", raises=AssertionError))])
 def test_lease_expires_while_the_machine_is_paused(shots_cluster, tmp_path, monkeypatch, clock_name):
     build_mock_guest(tmp_path, clock_name)
     writer = shots_cluster.mount("shots", "--gateway", "gateway-1")
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(tmp_path / "guest.so"))
         reader = shots_cluster.mount("shots", "--gateway", "gateway-0", "--no-failover")
-    (writer.path / "file").write_text("old")
-    # Longer than the longest quiet period, so that the reader has a lease.
-    for _ in range(50):
-        time.sleep(0.05)
-        assert (reader.path / "file").read_text() == "old"
+    # On a busy machine, the lease of one round can have expired before the pause.
+    for _ in range(3):
+        (writer.path / "file").write_text("old")
+        # Longer than the longest quiet period, so that the reader has a lease.
+        for _ in range(50):
+            time.sleep(0.05)
+            assert (reader.path / "file").read_text() == "old"
 
-    (tmp_path / "paused").touch()
-    shots_cluster.pause_node("gateway-0")  # No revocation reaches a paused machine.
-    (writer.path / "file").write_text("new")
-    with ThreadPoolExecutor() as executor:
-        read = executor.submit((reader.path / "file").read_text)
-        wait([read], timeout=1)  # Only a cached answer can arrive.
-        (tmp_path / "paused").unlink()
-        shots_cluster.resume_node("gateway-0")
-        assert read.result() == "new"
+        (tmp_path / "paused").touch()
+        shots_cluster.pause_node("gateway-0")  # No revocation reaches a paused machine.
+        (writer.path / "file").write_text("new")
+        with ThreadPoolExecutor() as executor:
+            read = executor.submit((reader.path / "file").read_text)
+            wait([read], timeout=1)  # Only a cached answer can arrive.
+            (tmp_path / "paused").unlink()
+            shots_cluster.resume_node("gateway-0")
+            assert read.result() == "new"
     assert "hypervisor's clock" in (reader.state_directory / "log").read_text()

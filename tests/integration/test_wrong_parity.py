@@ -1,8 +1,11 @@
 """A host that computes wrong parity must not leave its writes without redundancy."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
+
+import pytest
 
 from harness import wait_until
 
@@ -45,4 +48,21 @@ def test_gateway_refuses_the_uploads_of_a_host_with_another_code(shots_cluster, 
     wait_until(lambda: shots_cluster.try_json("fsck").get("under_replicated_object_count") == 0, "all fragments exist")
     shots_cluster.kill_nodes("store-0", "store-3")
     is_intact = (reader / "frame").read_bytes() == content
+    assert is_intact
+
+
+@pytest.mark.xfail(reason="KB31: a host can forge parity with the right digest", raises=AssertionError)
+def test_writes_of_a_modified_host_survive_the_loss_of_two_stores(shots_cluster, tmp_path):
+    reader = shots_cluster.mount("shots", "--io-timeout", 3).path
+    shots_cluster.command_prefix = ["env", f"LD_PRELOAD={build_mock('mock_forged_parity.c', tmp_path)}"]
+    writer = shots_cluster.mount("shots").path
+    content = os.urandom(32 << 20)
+    # The direct path begins once the mount has connected to the stores. One forged object in any file is enough.
+    names = [f"frame-{index}" for index in range(4)]
+    for name in names:
+        (writer / name).write_bytes(content)
+    shots_cluster.kill_nodes("store-0", "store-3")
+    is_intact = False
+    with contextlib.suppress(OSError):
+        is_intact = all((reader / name).read_bytes() == content for name in names)
     assert is_intact

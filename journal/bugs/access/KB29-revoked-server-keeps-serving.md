@@ -9,5 +9,5 @@
 - **Test:** `test_revoked_server_stops_serving_hosts`.
 - **What has no fix:** A server that cannot reach the catalog receives the same messages whether or not anything was revoked. If
   nothing was, it must keep opened releases readable for the hosts on its side, for as long as the partition lasts. A maximum age of grants
-  would only exchange one promise for the other. [The guarantees](../../../docs/guarantees.md#what-has-no-fix) state it, and its
-  expected failure is deleted.
+  would only exchange one promise for the other. [The guarantees](../../../docs/guarantees.md#what-has-no-fix) state it, and
+  `test_revoked_site_in_a_partition_stops_serving_a_revoked_host` is its expected failure.

@@ -18,4 +18,4 @@ One optional field in the answer to a put.
 
 **What has no fix.** The digest does not stop a forgery, and the commit does not wait for the last fragment. A keyed digest would protect
 nothing: a client that forges may as well overwrite its files. [The guarantees](../../../docs/guarantees.md#what-has-no-fix) state it,
-and its expected failure is deleted.
+and `test_writes_of_a_modified_host_survive_the_loss_of_two_stores` is its expected failure.
