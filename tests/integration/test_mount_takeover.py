@@ -8,6 +8,7 @@ import json
 import mmap
 import os
 import random
+import select
 import signal
 import subprocess
 import threading
@@ -81,10 +82,15 @@ def test_changes_apply_once_across_restarts(create_cluster, fuse, restart_count,
     wait_until(lambda: cluster.try_json("volume", "unfinished", "shots") == [], "all files are finished")
 
 
-def test_buffered_append_that_commits_before_its_reply_applies_once(shots_cluster):
+@RESTARTS
+def test_buffered_append_that_commits_before_its_reply_applies_once(shots_cluster, restart):
     # A page fault waits for the stores, the open for that page, and the append's reply for the open.
     script = """
 import mmap, os, sys, threading, time
+def wait_in_kernel(thread_id, *function_names):
+    while not any(name in open(f"/proc/{thread_id}/wchan").read() for name in function_names):
+        time.sleep(0.01)
+    time.sleep(0.3)
 log = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
 mapping = mmap.mmap(log, 0, mmap.MAP_PRIVATE)
 for _ in range(2):
@@ -93,14 +99,24 @@ os.fsync(log)
 print("mapped", flush=True)
 input()
 os.write(log, b"x")
+def start_page_fault(offset):
+    if (child_id := os.fork()) == 0:
+        os._exit(mapping[offset])
+    wait_in_kernel(child_id, "folio", "page", "request")
 if os.fork() == 0:
-    os._exit(mapping[len(mapping) // 2])
-time.sleep(0.3)
-threading.Thread(target=os.open, args=(sys.argv[1], os.O_RDONLY)).start()
-time.sleep(0.3)
+    input()
+    start_page_fault(-1 << 20)
+    print("faulting", flush=True)
+    os._exit(os.wait()[1])
+start_page_fault(len(mapping) // 2)
+opener = threading.Thread(target=os.open, args=(sys.argv[1], os.O_RDONLY))
+opener.start()
+wait_in_kernel(opener.native_id, "request")
 print("calling", flush=True)
 os.write(log, b"once")
-os.wait()
+print("appended", flush=True)
+for _ in range(2):
+    os.wait()
 """
     client = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0")
     other_path, size = shots_cluster.mount("shots", "--gateway", "gateway-1").path / "log", 8 * MIB + 1000
@@ -114,8 +130,14 @@ os.wait()
         time.sleep(1)  # That recalls the write lease, so the mount sends the append.
         os.kill(client.get_pid(), signal.SIGSTOP)
     wait_until(lambda: other_path.read_bytes()[size:] == b"xxxonce", "the append has committed", 20)
-    assert appender.poll() is None
-    client.kill_server()
+    with pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
+        # A takeover needs a running server. A second page fault keeps the open waiting once the first has ended.
+        print(file=appender.stdin, flush=True)
+        assert appender.stdout.readline() == "faulting\n"
+        if restart is Client.start:
+            os.kill(client.get_pid(), signal.SIGCONT)
+        assert not select.select([appender.stdout], [], [], 1)[0], "the append has returned before the restart"
+        restart(client)
     assert appender.wait(60) == 0
     assert other_path.read_bytes()[size:] == b"xxxonce"
 
