@@ -6,4 +6,4 @@
 - **Fix:** It sets the field at any feature version.
 - **Cost:** `mount --all` caches no volume name from such a gateway. A gateway of 0.3 lifts a squash that no current grant has confirmed,
   until the mount asks a newer one.
-- **Test:** `test_root_squash_of_an_old_grant_ends_before_the_upgrade_is_confirmed` in `tests/upgrade`.
+- **Test:** `test_root_squash_of_an_old_grant_ends_before_the_upgrade_is_confirmed`.

@@ -1,15 +1,12 @@
 """A gateway that has missed a change of a grant leaves no lasting effect on a mount."""
 
 import contextlib
-import os
 
-import pytest
-
+from format_archives import start_archived_cluster
 from harness import wait_until
+from mount_support import requires_root
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-
-CLUSTER_OPTIONS = ("--stores", 3, "--gateways", 2, "--cells", 2, "--set", "meta.shards_per_cell=1")
+pytestmark = requires_root
 
 
 def can_read(path):
@@ -18,11 +15,11 @@ def can_read(path):
     return False
 
 
-def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(create_cluster):
-    cluster = create_cluster(*CLUSTER_OPTIONS)
+def check_squash_of_an_old_grant_ends(cluster, shard):
+    """`shard` is in another cell than the catalog."""
     cluster.kill_nodes("gateway-1")
     cluster.run("volume", "create", "files")
-    cluster.run("volume", "move", "files", "shard-3")
+    cluster.run("volume", "move", "files", shard)
     config = cluster.run_json("access", "issue", "host", cluster.root / "host")["config"]
     cluster.run("access", "grant", "host", "--volume", "files", "--write", "--root-squash")
     cluster.start_node("gateway-1")
@@ -43,3 +40,24 @@ def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(c
     wait_until(lambda: can_read(private), "root has its permissions again", 40)
     (mount.path / "created").touch()
     assert (mount.path / "created").stat().st_uid == 0
+
+
+def test_root_squash_of_an_old_grant_ends_when_the_gateway_reaches_the_catalog(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--cells", 2,
+                             "--set", "meta.shards_per_cell=1")
+    check_squash_of_an_old_grant_ends(cluster, "shard-3")
+
+
+def test_root_squash_of_an_old_grant_ends_before_the_upgrade_is_confirmed(create_cluster, fuse):
+    def list_groups():
+        return {group["name"] for group in cluster.run_json("status")["groups"]}
+
+    with start_archived_cluster(create_cluster, "format-4") as cluster:
+        first_cell_groups = list_groups()
+        cluster.run("node", "add", "gateway", "gateway-1")
+        cluster.run("node", "add", "meta", "meta-3", "meta-4", "meta-5", "--cell", 1)
+        cluster.node_command_prefixes = dict.fromkeys(cluster.list_nodes(), cluster.command_prefix)
+        cluster.wait_until_healthy()
+        shards = wait_until(lambda: list_groups() - first_cell_groups, "the second cell has a shard")
+        check_squash_of_an_old_grant_ends(cluster, min(shards))
+        assert cluster.run_json("status")["feature_version"] == 4
