@@ -12,6 +12,7 @@ import pytest
 from harness.disk_image import DiskImage
 from mount_model.cuts import check_cuts
 from mount_model.lost_changes import check_lost_changes
+from mount_model.mappable_file import check_mappable_file
 from mount_model.model import Model
 from mount_model.random_calls import RandomCalls
 from mount_model.testbed import KIB, MountTestbed
@@ -49,6 +50,10 @@ def test_random_calls(testbed):
 
 def test_changes_are_saved_or_reported_as_lost(testbed):
     check_lost_changes(testbed)
+
+
+def test_stores_to_a_mappable_file_outlive_the_serving_process(testbed):
+    check_mappable_file(testbed)
 
 
 def test_cuts_respect_the_order_of_calls(testbed):

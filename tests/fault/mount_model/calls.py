@@ -97,6 +97,11 @@ class Tree:
         with mmap.mmap(self._resolve(number), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
             return mapping[:]
 
+    def write_mapping(self, number, offset, data):
+        with mmap.mmap(self._resolve(number), 0) as mapping:
+            mapping[offset:offset + len(data)] = data
+            mapping.flush()
+
     def truncate(self, target, size):
         os.truncate(self._resolve(target), size)
 
