@@ -31,7 +31,7 @@ def compute_input_keys(build_directory: Path, job_count: int) -> dict[str, str]:
     commands = {entry["file"]: entry["command"] for entry in json.loads(database.read_text())}
     tool = [*CLANG_TIDY, subprocess.check_output([CLANG_TIDY[0], "--version"], text=True),
             hash_file(str(REPOSITORY / ".clang-tidy"))]
-    scan = subprocess.check_output(["clang-scan-deps-19", f"-compilation-database={database}", f"-j={job_count}",
+    scan = subprocess.check_output(["clang-scan-deps-19", f"-compilation-database={database}", "-j", str(job_count),
                                     "-format=experimental-full"])
     keys = {}
     for unit in json.loads(scan)["translation-units"]:
