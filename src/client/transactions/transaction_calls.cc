@@ -45,8 +45,8 @@ Result<TransactionReply> CallMount(const OpenDirectory& directory, const Transac
     return MakeError(ErrorCode::kNotSupported, "{:?} is not in a live mount of Rowan 0.5 or later",
                      directory.path.native());
   }
-  // The mount has refused the request before its handler, or has ended amid it.
-  const bool has_no_effect = errno == EROFS || errno == EACCES || errno == ESTALE;
+  // The mount has refused the request before its handler, or has ended before or amid it.
+  const bool has_no_effect = errno == EROFS || errno == EACCES || errno == ESTALE || errno == ENOTCONN;
   Status error = MakeSystemError(errno, fmt::format("cannot use the mount of {:?}", directory.path.native()));
   if (!has_no_effect) error.code = ErrorCode::kOutcomeUnknown;
   return error;

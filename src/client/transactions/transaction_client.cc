@@ -4,7 +4,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMinPollInterval = 1ms;
-constexpr Duration kMaxPollInterval = 50ms;
+constexpr Duration kMaxPollInterval = 5ms;
 
 }  // namespace
 
