@@ -50,4 +50,19 @@ abort each transaction of this session that has no job, unless its commit has fa
 | RELEASE is asynchronous, so a file looks open after its writer has exited | The commit waits while a RELEASE of the view is in progress, and 2 s for one to arrive, also from another host. Only a refusal pays that. |
 | A descriptor that has written nothing is unknown to the servers | The mount refuses. It knows no paths, so the command finds them in `/proc`. |
 | Another host moves the directory. The next lookup of its name makes the kernel detach the bind mount in every namespace, and the job's absolute paths lead to the live volume. | The job's processes have a tag, and the mount refuses their changes of the live volume while their mount table lacks the view. Watching the table from `run` is too late for the call that has caused the lookup. A read-only rest of the mount would break tools that write logs. |
+| The same, but the job only reads by that path. The first version ignored this, and `for f in $(find DIRECTORY)` found nothing, exited with 0 and committed a part. | The commit is also refused if the bind mount is gone at the job's end, or if a job's lookup on the covered path has changed its result while the mount was elsewhere. A local rename and its reversal leave no other trace. |
+| `mkdir -p` of an ended view's path, after which a repeated commit succeeds | No mount creates such a name. |
 | A user namespace maps only the caller's ids | Accepted. A root mount could do the bind mount for the caller, but the caller needs `CAP_SYS_ADMIN` to enter any mount namespace. |
+
+## Measurements
+
+`tools/benchmark.py transactions --repeat 5`, with the cluster in tmpfs, on 32 cores with a load average of about 130 from other work.
+So the times say little, and only the alternating runs can be compared. Each file is written and renamed.
+
+| Work | Outside, s | `run`, s | `begin`, s | Median rate against outside (goal 0.8) |
+|---|---|---|---|---|
+| 300 files of 4 KiB | 4.3 to 6.1 | 5.0 to 6.4 | 5.0 to 5.5 | 0.88 and 0.89 |
+| 4 files of 16 MiB | 0.9 to 1.7 | 0.8 to 1.9 | 0.9 to 2.1 | 0.72 and 0.86, within the noise |
+
+Through the command, whose start alone took 70 to 107 ms there, `begin` took 87 to 158 ms, and the commit of 1,000 replaced files 254 to
+479 ms (goal: 100 ms each). The commit was then polled at intervals of up to 50 ms, which are now 5 ms. The check of a job's lookups came later too.

@@ -213,6 +213,33 @@ def test_job_never_reaches_a_directory_that_has_replaced_its_own(asset_paths):
     assert status == 1 and read_tree(find_kept_path(error_text)) == {**OLD_TREE, "added": "mine"}
 
 
+@pytest.mark.parametrize("is_remote", [False, True], ids=["local", "remote"])
+def test_job_that_has_missed_its_view_does_not_commit(asset_paths, is_remote):
+    local, renamed = asset_paths[0], asset_paths[is_remote]
+    script = f"printf new >added.part; echo started; read line; test ! -e {local}/added.part"
+    with start_script(local, script) as job:
+        renamed.rename(renamed.with_name("moved"))
+        assert not local.exists()
+        if is_remote:  # The kernel has removed the job's bind mount. A local rename takes it along.
+            renamed.with_name("moved").rename(renamed)
+        print(file=job.stdin, flush=True)
+        assert os.read(job.stdout.fileno(), 100) == b"started\n"
+        if not is_remote:
+            renamed.with_name("moved").rename(renamed)
+        status, error_text = finish_script(job)
+    assert status == 1 and "was moved" in error_text and read_tree(local) == OLD_TREE
+
+
+def test_path_of_an_ended_transaction_cannot_be_created(asset_paths):
+    view, model = begin_transaction(asset_paths[0]), asset_paths[0] / "model"
+    commit_transaction(view)
+    for create in (view.mkdir, view.touch, lambda: os.mkfifo(view), lambda: view.symlink_to(model),
+                   lambda: view.hardlink_to(model), lambda: model.rename(view)):
+        with pytest.raises(PermissionError):
+            create()
+    assert os.listdir(view.parent) == ["asset"]
+
+
 def test_job_changes_other_directories_at_once(asset_paths):
     local, remote = asset_paths
     with start_script(local, "printf mine >model; printf line >../log"):
@@ -343,6 +370,7 @@ def test_bad_input_names_its_cause(shots_cluster, asset_paths, tmp_path):
 def test_required_volume_changes_only_by_transactions(shots_cluster, asset_paths, tmp_path):
     local, remote = asset_paths
     shots_cluster.run("volume", "set", "shots", "--transactions", "required")
+    assert shots_cluster.run_json("volume", "show", "shots")["transactions"] == "required"
     with pytest.raises(OSError) as error:
         (local / "model").write_text("direct")
     assert error.value.errno == errno.EROFS

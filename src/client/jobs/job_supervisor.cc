@@ -152,7 +152,9 @@ Result<int> RunInnerProcess(const JobOptions& job, pid_t outer_id, const sigset_
   ROWAN_ASSIGN_OR_RETURN(const pid_t command_id, StartCommand(job.command, command_mask));
   if (job.on_started) job.on_started();
   setpgid(0, 0);  // A SIGKILL for the job's process group must not reach both.
-  return SuperviseCommand(command_id, outer_id, signals, job.needs_all_descendants);
+  const int exit_code = SuperviseCommand(command_id, outer_id, signals, job.needs_all_descendants);
+  if (job.on_finished) job.on_finished();
+  return exit_code;
 }
 
 }  // namespace

@@ -11,9 +11,10 @@ namespace rowan {
 
 struct JobOptions {
   std::vector<std::string> command;
-  // Both run in the inner process, which is the command's parent: before and after the command's start.
+  // These run in the inner process, which is the command's parent: before and after its start, and after the job.
   std::function<Status()> prepare;
   std::function<void()> on_started;
+  std::function<void()> on_finished;
   // The job's result is valid only if no process was cut short. So a failed command ends its descendants, and a
   // termination signal for descendants that have outlived the command makes the job fail.
   bool needs_all_descendants = false;

@@ -23,7 +23,9 @@ struct TransactionCall {
   // For the kBegin of `transaction run`: the path that the view will cover. The transaction is then aborted when the
   // ioctl's directory is closed, unless it has ended or its commit has been refused.
   std::string covered_path;
-  bool is_by_job = false;  // For its kCommit.
+  // For its kCommit, and whether that path has stopped leading to the view.
+  bool is_by_job = false;
+  bool has_job_escaped = false;
 };
 
 struct TransactionReply {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -116,11 +117,13 @@ Result<OpenTransaction> FindTransaction(const std::string& path) {
 // The lookup makes the kernel forget the view's inodes and their pages.
 void ForgetView(const OpenTransaction& transaction) { std::ignore = access(transaction.view_path.c_str(), F_OK); }
 
-Status Commit(const OpenTransaction& transaction) {
+Status Commit(const OpenTransaction& transaction, bool has_job_escaped = false) {
   const std::string view_name = transaction.view_path.filename();
   const bool is_by_job = transaction.view_node != 0;
-  const auto reply = CallMount(transaction.directory,
-                               {.action = TransactionAction::kCommit, .view_name = view_name, .is_by_job = is_by_job});
+  const auto reply = CallMount(transaction.directory, {.action = TransactionAction::kCommit,
+                                                       .view_name = view_name,
+                                                       .is_by_job = is_by_job,
+                                                       .has_job_escaped = has_job_escaped});
   const Status error = GetError(reply);
   if (error.ok()) {
     ForgetView(transaction);
@@ -167,11 +170,21 @@ Status AbortMountedTransaction(const std::string& view_path) {
 
 Result<int> RunInTransaction(const std::string& directory, const std::vector<std::string>& command) {
   ROWAN_ASSIGN_OR_RETURN(const OpenTransaction transaction, Begin(directory, /*is_for_job=*/true));
+  // The inner process signals it if the view still covers the directory at the end.
+  const FileDescriptor covered_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!covered_event.is_valid()) return MakeSystemError(errno, "cannot create an eventfd");
+  const auto check_view = [&] {
+    if (!IsOutsideView(getpid(), transaction.view_path.filename().native(), transaction.directory.path.native())) {
+      eventfd_write(covered_event.get(), 1);
+    }
+  };
   const auto enter_view = [&] { return EnterViewNamespace(transaction.view_path, transaction.directory.path); };
-  ROWAN_ASSIGN_OR_RETURN(const int exit_code,
-                         RunJob({.command = command, .prepare = enter_view, .needs_all_descendants = true}));
+  ROWAN_ASSIGN_OR_RETURN(
+      const int exit_code,
+      RunJob({.command = command, .prepare = enter_view, .on_finished = check_view, .needs_all_descendants = true}));
   if (exit_code == 0) {
-    ROWAN_RETURN_IF_ERROR(Commit(transaction));
+    eventfd_t count = 0;
+    ROWAN_RETURN_IF_ERROR(Commit(transaction, /*has_job_escaped=*/eventfd_read(covered_event.get(), &count) != 0));
   } else {
     // After a failure, the mount repeats it when the directory is closed.
     std::ignore = Abort(transaction);

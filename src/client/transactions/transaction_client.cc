@@ -19,8 +19,9 @@ Task<Result<bool>> AreTransactionsRequired(VolumeClient& client) {
 Task<Result<BegunTransaction>> BeginOnVolume(VolumeClient& client, BeginTransaction begin) {
   ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(client.feature_version(), kFeatureVersion5, "a transaction"));
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client.Mutate(begin));
-  if (!result.attributes)
+  if (!result.attributes) {
     co_return MakeError(ErrorCode::kCorrupt, "result of version {} has no attributes", result.version);
+  }
   co_return BegunTransaction{TransactionId(result.version.value()), result.attributes->inode};
 }
 

@@ -58,7 +58,10 @@ Status EnterViewNamespace(const std::string& view_path, const std::string& direc
   if ((working_directory + "/").starts_with(directory + "/") && chdir(working_directory.c_str()) != 0) {
     return MakeSystemError(errno, fmt::format("cannot enter {:?} in the transaction", working_directory));
   }
-  return AddJobTag(ComputeJobTag(std::filesystem::path(view_path).filename().native()));
+  ROWAN_RETURN_IF_ERROR(AddJobTag(ComputeJobTag(std::filesystem::path(view_path).filename().native())));
+  // The mount learns the path's entries from this walk, and not from that of a container, whose mount table differs.
+  return access(directory.c_str(), F_OK) == 0 ? Status()
+                                              : MakeSystemError(errno, fmt::format("cannot reach {:?}", directory));
 }
 
 bool IsOutsideView(pid_t thread_id, std::string_view view_name, std::string_view directory) {

@@ -7,6 +7,16 @@
 #include "client/transactions/view_name.h"
 
 namespace rowan {
+namespace {
+
+// Otherwise a tool that is given the path of an ended transaction would create it in the live volume.
+bool RefuseViewName(fuse_req_t request, const char* name) {
+  if (!ParseViewName(name)) return false;
+  fuse_reply_err(request, EPERM);
+  return true;
+}
+
+}  // namespace
 
 RoutingFileSystem::RoutingFileSystem(FuseConnection& connection, ServerPool& pool, const LiveMountOptions& options,
                                      VolumeClientOptions client_options)
@@ -36,15 +46,24 @@ void RoutingFileSystem::ForwardNameChange(fuse_req_t request, fuse_ino_t node, A
                                 self.deferred_calls_.RunNameChange(request, owner->client_, std::move(handler)));
 }
 
+template <auto kHandler, typename... Arguments>
+void RoutingFileSystem::ForwardNewName(fuse_req_t request, fuse_ino_t directory, const char* name,
+                                       Arguments... arguments) {
+  if (!RefuseViewName(request, name)) Forward<kHandler, Use::kChange>(request, directory, name, arguments...);
+}
+
 void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
   RoutingFileSystem& self = FromRequest(request);
   const fuse_ino_t node = directory;
   FileSystem* const owner = self.SelectOwner(request, directory, Use::kSearch);
   if (owner == nullptr) return;
   Task<Status> handler = owner->Lookup(request, directory, name);
-  if (const std::optional<TransactionId> id = ParseViewName(name); id && !NodeMap::IsViewNode(node)) {
-    if (const VolumeTable::Volume* const volume = self.FindVolume(node)) {
-      handler = volume->attachment.transactions->LookUpView(request, InodeId(directory), *id, std::move(handler));
+  if (const VolumeTable::Volume* const volume = NodeMap::IsViewNode(node) ? nullptr : self.FindVolume(node)) {
+    VolumeTransactions& transactions = *volume->attachment.transactions;
+    if (const std::optional<TransactionId> id = ParseViewName(name)) {
+      handler = transactions.LookUpView(request, InodeId(directory), *id, std::move(handler));
+    } else if (transactions.IsCoveredName(name)) {
+      handler = transactions.LookUpCoveredName(request, MakePathLookup(InodeId(directory), name), std::move(handler));
     }
   }
   self.connection_.StartHandler(request, RequestKind::kQuery, std::move(handler));
@@ -87,6 +106,7 @@ Task<Status> RoutingFileSystem::RunWithSambaBypass(fuse_req_t request, LiveFileS
 
 void RoutingFileSystem::ForwardCreation(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                                         fuse_file_info* file) {
+  if (RefuseViewName(request, name)) return;
   RoutingFileSystem& self = FromRequest(request);
   LiveFileSystem* const owner = self.SelectLiveOwner(request, directory);
   if (owner == nullptr) return;
@@ -127,8 +147,8 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .getattr = Forward<&FileSystem::GetAttributes, kInspection>,
                                .setattr = ForwardAttributeChange,
                                .readlink = Forward<&FileSystem::ReadSymlink, kRead>,
-                               .mknod = Forward<&LiveFileSystem::MakeNode, kChange>,
-                               .mkdir = Forward<&LiveFileSystem::MakeDirectory, kChange>,
+                               .mknod = ForwardNewName<&LiveFileSystem::MakeNode>,
+                               .mkdir = ForwardNewName<&LiveFileSystem::MakeDirectory>,
                                .unlink = ForwardNameChange<&LiveFileSystem::RemoveFile>,
                                .rmdir = ForwardNameChange<&LiveFileSystem::RemoveDirectory>,
                                .read = Forward<&FileSystem::Read, kRead>,
@@ -187,20 +207,15 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
     Forward<&LiveFileSystem::RunWrite, kDataChange>(request, node, Buffer::Copy({data, size}), arguments...);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
-    Forward<&LiveFileSystem::MakeSymlink, kChange>(request, directory, name, target);
+    ForwardNewName<&LiveFileSystem::MakeSymlink>(request, directory, name, target);
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t source, const char* name, fuse_ino_t target,
                          const char* target_name, unsigned flags) {
-    // The kernel would take a view of that name for removed.
-    if (ParseViewName(target_name)) {
-      fuse_reply_err(request, EBUSY);
-      return;
-    }
-    if (!FromRequest(request).ConvertOtherNode(request, source, target)) return;
+    if (RefuseViewName(request, target_name) || !FromRequest(request).ConvertOtherNode(request, source, target)) return;
     ForwardNameChange<&LiveFileSystem::Rename>(request, source, name, target, target_name, flags);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, const char* name) {
-    if (!FromRequest(request).ConvertOtherNode(request, node, directory)) return;
+    if (RefuseViewName(request, name) || !FromRequest(request).ConvertOtherNode(request, node, directory)) return;
     ForwardNameChange<&LiveFileSystem::MakeLink>(request, node, directory, name);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t offset, fuse_file_info* file,
@@ -231,7 +246,7 @@ int RoutingFileSystem::CheckTransactionAccess(fuse_req_t request, VolumeTable::V
                                               Use use) {
   VolumeTransactions& transactions = *volume.attachment.transactions;
   const ViewTable::View* const view = volumes_.FindView(node);
-  if (view == nullptr) return use != Use::kChange || transactions.MayChangeLiveVolume(request) ? 0 : ESTALE;
+  if (view == nullptr) return use != Use::kChange || transactions.MayUseLiveVolume(request) ? 0 : ESTALE;
   if (use == Use::kHandleChange) return 0;
   // A repeated request may have applied before the end.
   if (view->state.has_ended && !volume.attachment.client->mutation_journal().HasInheritedMutation()) return ESTALE;

@@ -44,6 +44,9 @@ class RoutingFileSystem final : public MountedFileSystem {
   template <auto kHandler, typename... Arguments>
   static void ForwardNameChange(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
   static void ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name);
+  // As Forward, for a request that creates `name`.
+  template <auto kHandler, typename... Arguments>
+  static void ForwardNewName(fuse_req_t request, fuse_ino_t directory, const char* name, Arguments... arguments);
   static void ForwardIoctl(fuse_req_t request, fuse_ino_t node, unsigned command, void* argument, fuse_file_info* file,
                            unsigned flags, const void* input, size_t input_size, size_t output_size);
   static void ForwardCreation(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,

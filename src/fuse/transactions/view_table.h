@@ -8,6 +8,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -31,7 +32,7 @@ class ViewTable {
     // Of a `transaction run` on this mount: the handle whose release aborts it, and the path that it covers.
     uint64_t job_handle = 0;
     std::string covered_path;
-    bool has_job_escaped = false;  // A change has been refused, because that path no longer led to the view.
+    bool has_job_escaped = false;  // A request has been refused, because that path no longer led to the view.
     bool is_kept = false;          // The job's commit has failed, so the transaction must outlive the session.
   };
 
@@ -42,6 +43,8 @@ class ViewTable {
     RetainedRecord record;
     TimePoint last_use_time{};
     std::optional<Attributes> root_attributes;  // The last that a lookup has returned.
+    // The entries on the covered path, with the inodes that they had while that led to the view.
+    std::map<std::pair<InodeId, std::string>, InodeId> path_entries;
   };
 
   // Takes over the predecessor's views. `is_node_cached` is false only if the kernel has no inode of that node.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/jobs/job_tag.h"
 #include "client/transactions/transaction_client.h"
 #include "client/transactions/view_name.h"
 #include "client/transactions/view_namespace.h"
@@ -25,6 +26,10 @@ constexpr size_t kMaxErrorBytes = sizeof(TransactionBuffer::bytes) - 1000;
 
 bool IsOpen(const TransactionInfo& transaction) {
   return transaction.state == TransactionState::kOpen || transaction.state == TransactionState::kCommitting;
+}
+
+bool IsOnCoveredPath(const ViewTable::View& view, std::string_view name) {
+  return (view.state.covered_path + "/").find(fmt::format("/{}/", name)) != std::string::npos;
 }
 
 }  // namespace
@@ -48,7 +53,7 @@ bool VolumeTransactions::MayUse(fuse_req_t request, uint32_t owner_id) {
   return caller.user_id() == owner_id || caller.user_id() == 0 || connection_.IsRefreshThread(caller.thread_id());
 }
 
-bool VolumeTransactions::MayChangeLiveVolume(fuse_req_t request) {
+bool VolumeTransactions::MayUseLiveVolume(fuse_req_t request) {
   for (ViewTable::View* view : views_.ListJobViews(volume_index_)) {
     if (!IsOutsideView(fuse_req_ctx(request)->pid, FormatViewName(view->state.id), view->state.covered_path)) continue;
     view->state.has_job_escaped = true;
@@ -56,6 +61,35 @@ bool VolumeTransactions::MayChangeLiveVolume(fuse_req_t request) {
     return false;
   }
   return true;
+}
+
+bool VolumeTransactions::IsCoveredName(std::string_view name) {
+  return std::ranges::any_of(views_.ListJobViews(volume_index_),
+                             [&](const ViewTable::View* view) { return IsOnCoveredPath(*view, name); });
+}
+
+// A rename on this host takes the bind mount along, and another may bring it back before the job ends. The caller's
+// mount table is slow to read, so that happens only when an entry has changed.
+Task<Status> VolumeTransactions::LookUpCoveredName(fuse_req_t request, LookupQuery lookup, Task<Status> live_lookup) {
+  std::vector<TransactionId> job_ids;
+  for (const ViewTable::View* view : views_.ListJobViews(volume_index_)) {
+    const uint32_t job_tag = ComputeJobTag(FormatViewName(view->state.id));
+    if (IsOnCoveredPath(*view, lookup.name) &&
+        HasJobTag(fuse_req_ctx(request)->pid, job_tag, /*checks_timer_slack=*/false)) {
+      job_ids.push_back(view->state.id);
+    }
+  }
+  if (job_ids.empty()) co_return co_await live_lookup;
+  const Result<Attributes> found = co_await client_.reader().RunQuery(lookup);
+  for (const TransactionId id : job_ids) {
+    ViewTable::View* const view = FindView(id);
+    if (view == nullptr || !found.ok()) continue;
+    InodeId& known_inode = view->path_entries[{lookup.directory, lookup.name}];
+    if (known_inode != found->inode && !MayUseLiveVolume(request)) co_return MakeError(ErrorCode::kStale);
+    known_inode = found->inode;
+  }
+  const Status status = co_await live_lookup;
+  co_return status.ok() || MayUseLiveVolume(request) ? status : MakeError(ErrorCode::kStale);
 }
 
 Task<Result<TransactionInfo>> VolumeTransactions::FindMountedTransaction(TransactionId id) {
@@ -178,7 +212,7 @@ Task<Status> VolumeTransactions::End(fuse_req_t request, TransactionCall call, T
   }
   if (call.action != TransactionAction::kCommit) co_return co_await Abort(*id, user_id);
 
-  const Status status = co_await Commit(transaction, user_id, call.is_by_job, reply);
+  const Status status = co_await Commit(transaction, user_id, call, reply);
   reply.is_kept = !status.ok() && status.code != ErrorCode::kStale && status.code != ErrorCode::kNotFound;
   if (!reply.is_kept) RecordEnd(*id);
   ViewTable::View* const view = FindView(*id);
@@ -209,14 +243,15 @@ Task<bool> VolumeTransactions::WaitForCloses(TransactionInfo transaction) {
   co_return true;
 }
 
-Task<Status> VolumeTransactions::Commit(TransactionInfo transaction, uint32_t user_id, bool is_by_job,
+Task<Status> VolumeTransactions::Commit(TransactionInfo transaction, uint32_t user_id, TransactionCall call,
                                         TransactionReply& reply) {
   const ViewTable::View* const view = FindView(transaction.id);
   const bool is_repeated = client_.mutation_journal().HasInheritedMutation() || (view && view->state.has_ended);
-  if (is_by_job && view != nullptr && view->state.has_job_escaped) {
-    co_return MakeError(ErrorCode::kTransactionConflict,
-                        "{:?} was moved or removed outside the transaction, so a change of the command has failed",
-                        view->state.covered_path);
+  if (call.is_by_job && view != nullptr && (call.has_job_escaped || view->state.has_job_escaped)) {
+    co_return MakeError(
+        ErrorCode::kTransactionConflict,
+        "{:?} was moved or removed outside the transaction, so the command may not have seen its changes",
+        view->state.covered_path);
   }
   // The servers know only the files that have been changed.
   if (!is_repeated && !co_await WaitForCloses(transaction)) {

@@ -27,6 +27,10 @@ class VolumeTransactions {
 
   // The handler of a LOOKUP of the view of `id`. Runs `live_lookup` if that is not an open transaction of this mount.
   Task<Status> LookUpView(fuse_req_t request, InodeId directory, TransactionId id, Task<Status> live_lookup);
+  // Whether `name` is on the path that a `transaction run` covers. Its lookups then need LookUpCoveredName.
+  bool IsCoveredName(std::string_view name);
+  // Runs `live_lookup`, unless the caller belongs to such a job and the path has stopped leading to its view.
+  Task<Status> LookUpCoveredName(fuse_req_t request, LookupQuery lookup, Task<Status> live_lookup);
   // The handler of kTransactionIoctl on the open `directory`.
   Task<Status> AnswerCall(fuse_req_t request, InodeId directory, uint64_t handle, TransactionBuffer buffer);
   void ReleaseDirectory(uint64_t handle);
@@ -34,7 +38,7 @@ class VolumeTransactions {
   // Whether the caller is the owner or root.
   bool MayUse(fuse_req_t request, uint32_t owner_id);
   // False if the caller belongs to a `transaction run` whose path leads to the live volume again.
-  bool MayChangeLiveVolume(fuse_req_t request);
+  bool MayUseLiveVolume(fuse_req_t request);
 
  private:
   Caller GetCaller(fuse_req_t request) {
@@ -50,7 +54,7 @@ class VolumeTransactions {
   Task<Status> Begin(fuse_req_t request, InodeId directory, uint64_t handle, std::string covered_path,
                      TransactionReply& reply);
   Task<Status> End(fuse_req_t request, TransactionCall call, TransactionReply& reply);
-  Task<Status> Commit(TransactionInfo transaction, uint32_t user_id, bool is_by_job, TransactionReply& reply);
+  Task<Status> Commit(TransactionInfo transaction, uint32_t user_id, TransactionCall call, TransactionReply& reply);
   Task<Status> Abort(TransactionId id, uint32_t user_id);
   Task<bool> WaitForCloses(TransactionInfo transaction);
 
