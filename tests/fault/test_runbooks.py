@@ -116,8 +116,9 @@ def test_disk_is_lost(create_small_cluster):
     # The restored nodes are now half of the quorum of voters, and half of the quorum of witnesses.
     cluster.start_node("store-2")
     cluster.kill_nodes("meta-1")
+    import_file(cluster, "shots:/copy")
     clear_caches(cluster)
-    assert export_file(cluster) == CONTENT
+    assert export_file(cluster) == export_file(cluster, "shots:/copy") == CONTENT
 
 
 def test_store_is_lost(create_small_cluster, free_port):
@@ -201,7 +202,7 @@ def test_stores_are_full(create_small_cluster):
         runbook.run("rowan volume purge NAME", NAME=deleted["name"])
 
         def has_space():
-            runbook.run("rowan gc", "--purge-deleted-snapshots", check=False)
+            runbook.run("rowan gc", check=False)
             return cluster.run_json("status")["available_bytes"] >= 40 * MIB
 
         wait_until(has_space, "the space is free", TIMEOUT)
