@@ -56,13 +56,16 @@ abort each transaction of this session that has no job, unless its commit has fa
 
 ## Measurements
 
-`tools/benchmark.py transactions --repeat 5`, with the cluster in tmpfs, on 32 cores with a load average of about 130 from other work.
-So the times say little, and only the alternating runs can be compared. Each file is written and renamed.
+Two runs of `tools/benchmark.py transactions --repeat 5`, with the cluster in tmpfs, on 32 cores that other work overloaded. So the times
+say little, and only the alternating writes can be compared. Each file is written and renamed. The first run polled a commit at intervals
+of up to 50 ms instead of 5 ms, and lacked the check of a job's lookups.
 
-| Work | Outside, s | `run`, s | `begin`, s | Median rate against outside (goal 0.8) |
-|---|---|---|---|---|
-| 300 files of 4 KiB | 4.3 to 6.1 | 5.0 to 6.4 | 5.0 to 5.5 | 0.88 and 0.89 |
-| 4 files of 16 MiB | 0.9 to 1.7 | 0.8 to 1.9 | 0.9 to 2.1 | 0.72 and 0.86, within the noise |
+| | Goal | Load average 130 | Load average 85 |
+|---|---|---|---|
+| 300 files of 4 KiB: median rate in `run` and in `begin`'s view, against outside | 0.8 | 0.88, 0.89 | 0.98, 1.07 |
+| 4 files of 16 MiB, likewise. Single runs differ by up to a factor of 2. | 0.8 | 0.72, 0.86 | 1.05, 0.96 |
+| The program's start, which the next two rows include | | 70 to 107 ms | 43 to 74 ms |
+| `transaction begin`, with 1,000 files | 100 ms | 87 to 158 ms | 80 to 133 ms |
+| `transaction commit` of 1,000 replaced files | 100 ms | 254 to 479 ms | 262 to 440 ms |
 
-Through the command, whose start alone took 70 to 107 ms there, `begin` took 87 to 158 ms, and the commit of 1,000 replaced files 254 to
-479 ms (goal: 100 ms each). The commit was then polled at intervals of up to 50 ms, which are now 5 ms. The check of a job's lookups came later too.
+The commit misses its goal here, and has not been timed on an idle machine.
