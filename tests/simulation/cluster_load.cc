@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kWorkersPerClient = 4;
 constexpr Duration kRecoveryTimeout = 3min;
 // Indexes into LoadedVolume::workloads, repeated by weight.
-const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1,
-                                          1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 4, 5, 5, 5};
+const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1,
+                                          1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 4, 5, 5, 5, 6, 6};
 
 Task<> RemoveTree(SimulatedClient& client, InodeId directory) {
   while (true) {

@@ -25,10 +25,11 @@ class TransactionWorkload final : public Workload {
   }
 
   Task<> RunWrite(SimulatedClient& client) override {
-    if (client.pool().feature_version() < kFeatureVersion5) co_return;
     const uint64_t min_generation = visible_generation_;
     const Result<MutationResult> begun =
         co_await client.volume().Mutate(BeginTransaction{.directory = asset_, .ends_with_session = true});
+    // Some tests run the workloads before the cluster has been upgraded.
+    if (begun.code() == ErrorCode::kNotSupported) co_return;
     if (!context_.CheckStatus(client, "begin", begun.status())) co_return;
     const TransactionId id(begun->version.value());
     const uint32_t write_id = revisions_.rbegin()->first + 1;
