@@ -123,7 +123,7 @@ Task<> FaultInjector::RestartHostLater(std::string name) {
   if (IsClient(name)) {
     load_.StartClient(name);
   } else if (cluster_.GetNode(name).state != NodeState::kRemoved) {
-    cluster_.StartNode(name);
+    StartNode(name);
   }
 }
 
@@ -230,7 +230,7 @@ Task<> FaultInjector::MisrouteAddress() {
   LogInfo("fault: the address of {} leads to {}", name, target);
   cluster_.simulator().SetMisroute(name, target);
   cluster_.GetHost(name).Kill();
-  cluster_.StartNode(name);
+  StartNode(name);
   co_await WaitForFaultDuration();
   LogInfo("fault: the address of {} is correct", name);
   cluster_.simulator().SetMisroute(name, name);
@@ -379,7 +379,7 @@ void FaultInjector::WipeNodesThatCannotStart() {
     LogInfo("fault: wipe {}, which cannot start", name);
     cluster_.GetHost(name).Kill();
     cluster_.GetHost(name).WipeDisk();
-    cluster_.StartNode(name);
+    StartNode(name);
   }
 }
 
@@ -457,7 +457,16 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
     if (drained.code() == ErrorCode::kBusy) co_await cluster_.runtime().Sleep(500ms);
   } while (drained.code() == ErrorCode::kBusy);
   EXPECT_THAT(drained, IsOk());
-  while (!co_await IsDrained(name)) co_await cluster_.runtime().Sleep(500ms);
+  // A store's last heartbeat may precede its return with an old disk, so the status must ask the store itself.
+  const bool is_store = cluster_.GetNode(name).kind == NodeKind::kStore;
+  uint64_t start_count = 0;  // Before the last status that showed the node as drained.
+  const auto wait_until_drained = [&]() -> Task<> {
+    for (;; co_await cluster_.runtime().Sleep(500ms)) {
+      start_count = start_counts_[name];
+      if (co_await IsDrained(name, /*checks_nodes=*/is_store)) co_return;
+    }
+  };
+  co_await wait_until_drained();
   // Concurrent faults may cost a group of the cell its leader or voters. Any other refusal of a drained node is a bug.
   const auto lacks_leader_or_voters = [](const Status& status) {
     return status.code == ErrorCode::kBusy && (status.message.find("has no leader") != std::string::npos ||
@@ -466,16 +475,21 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
   Status removed;
   while (!(removed = co_await cluster_.RemoveNode(name)).ok()) {
     if (!lacks_leader_or_voters(removed)) {
-      // A store that was down may have returned with objects. Then the status must show that too, and the drain goes
-      // on.
-      if (removed.code != ErrorCode::kBusy || cluster_.GetNode(name).kind != NodeKind::kStore) break;
-      if (co_await IsDrained(name, /*checks_nodes=*/true)) break;
-      while (!co_await IsDrained(name, /*checks_nodes=*/true)) co_await cluster_.runtime().Sleep(500ms);
+      // A store that was down may have returned with objects. Then the status must show that too, unless the store has
+      // started since the previous status and has already deleted them.
+      if (removed.code != ErrorCode::kBusy || !is_store) break;
+      if (co_await IsDrained(name, /*checks_nodes=*/true) && start_counts_[name] == start_count) break;
+      co_await wait_until_drained();
     }
     co_await cluster_.runtime().Sleep(500ms);
   }
   EXPECT_THAT(removed, IsOk());
   LogInfo("fault: removed {}", name);
+}
+
+void FaultInjector::StartNode(const std::string& name) {
+  ++start_counts_[name];
+  cluster_.StartNode(name);
 }
 
 Task<bool> FaultInjector::IsDrained(std::string name, bool checks_nodes) {

@@ -50,6 +50,7 @@ class FaultInjector {
   Task<> DrainAndRemoveNode(std::string name);
   // Repeats a failed request.
   Task<bool> IsDrained(std::string name, bool checks_nodes = false);
+  void StartNode(const std::string& name);
   // A node whose identity is corrupt refuses to start, and an operator then replaces its disk.
   void WipeNodesThatCannotStart();
 
@@ -63,6 +64,7 @@ class FaultInjector {
   Task<> WaitForFaultDuration();
 
   SimulatedCluster& cluster_;
+  std::map<std::string, uint64_t> start_counts_;  // By node name.
   ClusterLoad& load_;
   RequestRecorder& recorder_;
   RandomSource random_;
