@@ -272,6 +272,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [mount-16-lease-after-restart](bugs/mounts/mount-16-lease-after-restart.md): After a restart, a saved open file could not be renamed elsewhere
 - [mount-20-umount-in-outage](bugs/mounts/mount-20-umount-in-outage.md): umount in an outage leaves both processes (open)
 - [mount-22-killed-takeover](bugs/mounts/mount-22-killed-takeover.md): After a killed takeover, the next server aborted
+- [mount-crash-loop](bugs/mounts/mount-crash-loop.md): Frequent crashes of a mount stall its writes (open)
 - [operator2-1-reused-inode-number](bugs/mounts/operator2-1-reused-inode-number.md): `import` linked a file to the copy of another
 - [read10-7-closed-waiter-takeover](bugs/mounts/read10-7-closed-waiter-takeover.md): A lock waiter whose descriptor was closed kept its lock after a takeover
 - [review-10-thread-limit](bugs/mounts/review-10-thread-limit.md): review-10: a node aborts if it cannot start a thread
@@ -511,6 +512,11 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [mirror-runbook-test-damage-race](bugs/tests/mirror-runbook-test-damage-race.md): The runbook test of a mirror with damaged files failed at random
 - [tsan-1-fork-beside-log-thread](bugs/tests/tsan-1-fork-beside-log-thread.md): tsan-1: a supervisor forked while its log thread was exiting
 - [ubsan-1-invalid-vptr](bugs/tests/ubsan-1-invalid-vptr.md): ubsan-1: UBSan reported an invalid vptr in `MakeSystemError`
+
+## Bugs: transactions
+
+- [commit-moved-directory](bugs/transactions/commit-moved-directory.md): A commit changes a directory that has been moved out of its owner's reach (open)
+- [import-view-name](bugs/transactions/import-view-name.md): `import` creates the name of a view in the live volume (open)
 
 ## Bugs: transfer
 

@@ -13,8 +13,10 @@ from pathlib import Path
 
 import pytest
 
+from format_archives import start_archived_cluster
 from harness import ROWAN_BINARY, run_rowan, wait_until
-from mount_support import MIB, acquire_leases, requires_root
+from mirror_support import SMALL_CLUSTER, run_mirror
+from mount_support import MIB, acquire_leases, expect_errno, requires_root
 from permission_support import NOBODY_ID, issue_grant
 from release_support import kill_supervisors
 from transaction_support import (begin_transaction, commit_transaction, create_asset, finish_script, list_transactions,
@@ -240,6 +242,14 @@ def test_path_of_an_ended_transaction_cannot_be_created(asset_paths):
     assert os.listdir(view.parent) == ["asset"]
 
 
+@pytest.mark.xfail(reason="import-view-name: `import` creates a view's name in the live volume", raises=AssertionError)
+def test_import_does_not_create_the_path_of_a_view(shots_cluster, asset_paths, tmp_path):
+    view = begin_transaction(asset_paths[0])
+    (tmp_path / "added").write_text("imported")
+    shots_cluster.run("import", tmp_path, f"shots:/{view.name}", check=False)
+    assert os.listdir(view.parent) == ["asset"]
+
+
 def test_job_changes_other_directories_at_once(asset_paths):
     local, remote = asset_paths
     with start_script(local, "printf mine >model; printf line >../log"):
@@ -321,6 +331,25 @@ def test_only_the_owner_and_root_use_a_transaction(shots_cluster, asset_paths):
 
 
 @requires_root
+@pytest.mark.parametrize("revocation", ["chmod", pytest.param("move", marks=pytest.mark.xfail(
+    reason="commit-moved-directory: a commit does not check a directory's new ancestors", raises=AssertionError))])
+def test_commit_does_not_change_a_directory_that_has_become_inaccessible(asset_paths, revocation):
+    local = asset_paths[0]
+    final = create_asset(local / "final")
+    (local / "private").mkdir(0o700)
+    for directory in (local, final):
+        directory.chmod(0o777)
+    view = Path(run_as(OWNER_ID, "rowan", "transaction", "begin", local, check=True).stdout.strip())
+    run_as(OWNER_ID, "rm", "-f", view / "final/model", check=True)
+    if revocation == "move":
+        final = final.rename(local / "private/final")
+    else:
+        final.chmod(0o700)
+    assert "was not committed" in run_as(OWNER_ID, "rowan", "transaction", "commit", view).stderr
+    assert read_tree(final) == OLD_TREE
+
+
+@requires_root
 def test_squashed_root_has_the_transactions_of_nobody(shots_cluster, asset_paths):
     config = issue_grant(shots_cluster, "--root-squash")
     local = shots_cluster.mount("shots", config=config).path / "asset"
@@ -385,3 +414,57 @@ def test_required_volume_changes_only_by_transactions(shots_cluster, asset_paths
     assert read_tree(remote) == expected_tree and not list_transactions(shots_cluster)
     shots_cluster.run("volume", "set", "shots", "--transactions", "optional")
     (local / "model").write_text("direct")
+
+
+def test_mirror_has_only_committed_changes(create_cluster, fuse):
+    primary, standby = (create_cluster(*SMALL_CLUSTER) for _ in range(2))
+    primary.run("volume", "create", "shots")
+    asset = create_asset(primary.mount("shots").path / "asset")
+    primary.run("volume", "set", "shots", "--transactions", "required")
+    view = begin_transaction(asset)
+    new_tree = {"model": "new" * MIB, "added": "added"}
+    for name, text in new_tree.items():
+        (view / name).write_text(text)
+    run_mirror(primary, standby, "shots")
+    mirrored_asset = standby.mount("shots").path / "asset"
+    assert read_tree(mirrored_asset) == OLD_TREE and not list_transactions(standby)
+    assert "mirror" in run_rowan("transaction", "begin", mirrored_asset, check=False).stderr
+    commit_transaction(view)
+    run_mirror(primary, standby, "shots")
+    assert read_tree(mirrored_asset) == new_tree
+    standby.run("volume", "promote", "shots")
+    assert standby.run_json("volume", "show", "shots")["transactions"] == "optional"
+    assert run_script(mirrored_asset, "rm model", cwd=mirrored_asset).returncode == 0
+    assert read_tree(mirrored_asset) == {"added": "added"}
+
+
+def test_demotion_refuses_the_commit_and_keeps_the_data(shots_cluster, asset_paths):
+    local, remote = asset_paths
+    view = begin_transaction(local)
+    (view / "model").write_text("new")
+    shots_cluster.run("volume", "demote", "shots")
+    with expect_errno(errno.EROFS):
+        (view / "added").write_text("refused")
+    for result in (commit_transaction(view, check=False), run_rowan("transaction", "begin", local, check=False)):
+        assert result.returncode == 1 and "demoted" in result.stderr
+    assert read_tree(remote) == OLD_TREE
+    shots_cluster.run("volume", "promote", "shots")
+    assert "demoted since" in commit_transaction(view, check=False).stderr
+    next_view = begin_transaction(local)
+    (next_view / "model").write_text((view / "model").read_text())
+    commit_transaction(next_view)
+    shots_cluster.run("volume", "demote", "shots")
+    assert read_tree(remote) == {"model": "new"}
+
+
+@requires_root
+def test_begin_is_refused_until_the_cluster_upgrade(create_cluster, fuse):
+    with start_archived_cluster(create_cluster, "format-4") as cluster:
+        cluster.run("volume", "create", "files")
+        asset = create_asset(cluster.mount("files").path / "asset")
+        result = run_script(asset, "printf new >model", cwd=asset)
+        assert result.returncode == 1 and "rowan cluster upgrade" in result.stderr
+        assert read_tree(asset) == OLD_TREE
+        cluster.run("cluster", "upgrade")
+        wait_until(lambda: run_script(asset, "printf new >model", cwd=asset).returncode == 0, "the mount can commit")
+        assert read_tree(asset) == {"model": "new"}
