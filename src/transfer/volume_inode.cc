@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "client/transactions/view_name.h"
 #include "rpc/schema/audit.h"
 #include "runtime/synchronization.h"
 #include "transfer/copy_permissions.h"
@@ -17,6 +18,11 @@ Task<Result<typename TypedQuery::Answer>> RunQuery(VolumeTree& tree, TypedQuery 
     co_return co_await tree.reader.RunQuery(std::move(query));
   };
   co_return co_await tree.window.Run(send());
+}
+
+Status CheckNewName(const std::string& name) {
+  if (!ParseViewName(name)) return {};
+  return MakeError(ErrorCode::kNotPermitted, "the name {:?} is reserved for the view of a transaction", name);
 }
 
 class VolumeInode final : public TreeInode {
@@ -84,6 +90,7 @@ class VolumeInode final : public TreeInode {
   }
 
   Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
+    ROWAN_CO_RETURN_IF_ERROR(CheckNewName(name));
     const Attributes& expected = metadata.attributes;
     // A later import of another tree to this path ends the import's own mark, so the empty file needs one too.
     const bool is_open = S_ISREG(expected.mode) && expected.size > 0;
@@ -103,10 +110,12 @@ class VolumeInode final : public TreeInode {
   }
 
   Task<Status> Link(std::string name, LinkTarget target) override {
-    return Modify(CreateLink{target.inode, id(), std::move(name)});
+    ROWAN_CO_RETURN_IF_ERROR(CheckNewName(name));
+    co_return co_await Modify(CreateLink{target.inode, id(), std::move(name)});
   }
   Task<Status> Rename(std::string old_name, std::string new_name) override {
-    return Modify(RenameEntry{id(), std::move(old_name), id(), std::move(new_name)});
+    ROWAN_CO_RETURN_IF_ERROR(CheckNewName(new_name));
+    co_return co_await Modify(RenameEntry{id(), std::move(old_name), id(), std::move(new_name)});
   }
   Task<Status> Remove(std::string name, bool is_directory) override {
     return Modify(RemoveEntry{id(), std::move(name), is_directory});

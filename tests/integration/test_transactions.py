@@ -242,7 +242,6 @@ def test_path_of_an_ended_transaction_cannot_be_created(asset_paths):
     assert os.listdir(view.parent) == ["asset"]
 
 
-@pytest.mark.xfail(reason="import-view-name: `import` creates a view's name in the live volume", raises=AssertionError)
 def test_import_does_not_create_the_path_of_a_view(shots_cluster, asset_paths, tmp_path):
     view = begin_transaction(asset_paths[0])
     (tmp_path / "added").write_text("imported")
@@ -331,8 +330,7 @@ def test_only_the_owner_and_root_use_a_transaction(shots_cluster, asset_paths):
 
 
 @requires_root
-@pytest.mark.parametrize("revocation", ["chmod", pytest.param("move", marks=pytest.mark.xfail(
-    reason="commit-moved-directory: a commit does not check a directory's new ancestors", raises=AssertionError))])
+@pytest.mark.parametrize("revocation", ["chmod", "move"])
 def test_commit_does_not_change_a_directory_that_has_become_inaccessible(asset_paths, revocation):
     local = asset_paths[0]
     final = create_asset(local / "final")

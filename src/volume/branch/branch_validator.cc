@@ -13,6 +13,20 @@
 #include "volume/operations/sessions.h"
 
 namespace rowan::volume {
+namespace {
+
+constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
+
+// Empty if `inode` has none in `snapshot`.
+std::string_view FindAccessAcl(VolumeMap& map, Version snapshot, const Inode& inode) {
+  const Xattrs* xattrs = inode.attributes.has_xattrs ? map.Find<Xattrs>(snapshot, inode.id()) : nullptr;
+  if (xattrs == nullptr) return {};
+  const auto acl = xattrs->values.find(kAccessAclName);
+  return acl != xattrs->values.end() ? acl->second : std::string_view();
+}
+
+}  // namespace
 
 BranchValidator::BranchValidator(const OperationContext& context, CommitProgress& commit, InodeId recalled_inode)
     : volume_(context.volume),
@@ -66,6 +80,10 @@ void BranchValidator::CheckDirectory(const InodeChange& change) {
   const bool has_own_permissions = change.HasOwnPermissions();
   if (has_own_permissions || (change.IsMoved() && !change.IsRemoved())) CheckLocation(change.own->id());
   if (!IsLinked(&live)) return;
+  // A move to another parent changes the directory's entry `..`.
+  if (!change.IsRemoved() && RemoveBranchTag(change.own->parent) != change.base->parent) {
+    CheckAccess(change.id, /*changes_entries=*/true);
+  }
   if ((has_own_permissions || change.IsRemoved()) && !change.HasBasePermissions(live)) {
     Report(CommitProblemKind::kChanged, change.own.value);
   }
@@ -166,21 +184,37 @@ void BranchValidator::CheckAccess(InodeId directory, bool changes_entries) {
   const Inode* base = map.FindInBase<Inode>(branch_, directory);
   if (base == nullptr) return;
   const Inode& live = map.Load<Inode>(directory).value;
-  const auto get_acl = [&](const Inode& inode, Version snapshot) -> std::string_view {
-    const Xattrs* xattrs = inode.attributes.has_xattrs ? map.Find<Xattrs>(snapshot, directory) : nullptr;
-    if (xattrs == nullptr) return {};
-    const auto acl = xattrs->values.find(kAccessAclName);
-    return acl != xattrs->values.end() ? acl->second : std::string_view();
-  };
-  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
-  constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
   const Attributes& before = base->attributes;
   const Attributes& after = live.attributes;
   const uint32_t restricted_bits = (before.mode & ~after.mode & ACCESSPERMS) | (after.mode & ~before.mode & S_ISVTX);
   if ((restricted_bits & (changes_entries ? kSearchBits | kWriteBits | S_ISVTX : kSearchBits)) != 0 ||
       before.user_id != after.user_id || before.group_id != after.group_id ||
-      get_acl(*base, branch_.base) != get_acl(live, Version())) {
+      FindAccessAcl(map, branch_.base, *base) != FindAccessAcl(map, Version(), live)) {
     Report(CommitProblemKind::kChanged, live);
+  }
+  if (IsLinked(&live) && live.parent != base->parent) CheckNewAncestors(base->parent, live.parent);
+}
+
+// The shard does not know the groups of the branch's users. It knows only that they could search `former_parent`.
+void BranchValidator::CheckNewAncestors(InodeId former_parent, InodeId parent) {
+  VolumeMap& map = volume_.map;
+  std::set<InodeId> former_ancestors{kRootInode};
+  for (InodeId id = former_parent; former_ancestors.insert(id).second; ++work_count_) {
+    if (const Inode* ancestor = map.FindInBase<Inode>(branch_, id)) id = ancestor->parent;
+  }
+  const Inode absent_inode;  // A damaged map may lack any record.
+  const Inode* const found = map.FindInBase<Inode>(branch_, former_parent);
+  const Inode& searched = found != nullptr ? *found : absent_inode;
+  for (; parent && !former_ancestors.contains(parent); parent = map.Load<Inode>(parent)->parent, ++work_count_) {
+    const Inode& ancestor = map.Load<Inode>(parent).value;
+    const Attributes& attributes = ancestor.attributes;
+    const std::string_view acl = FindAccessAcl(map, Version(), ancestor);
+    const bool is_public = (attributes.mode & kSearchBits) == kSearchBits && acl.empty();
+    const bool is_equivalent = (searched.attributes.mode & ~attributes.mode & kSearchBits) == 0 &&
+                               attributes.user_id == searched.attributes.user_id &&
+                               attributes.group_id == searched.attributes.group_id &&
+                               acl == FindAccessAcl(map, branch_.base, searched);
+    if (!is_public && !is_equivalent) Report(CommitProblemKind::kChanged, ancestor);
   }
 }
 

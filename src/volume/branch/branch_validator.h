@@ -34,6 +34,9 @@ class BranchValidator {
   void CheckLocation(InodeId directory, bool changes_entries = false);
   // Reports the live `directory` if somebody may have lost a permission that the branch's changes needed.
   void CheckAccess(InodeId directory, bool changes_entries);
+  // For a directory that another has moved: reports each new ancestor that a user of the branch may be unable to
+  // search.
+  void CheckNewAncestors(InodeId former_parent, InodeId parent);
   bool IsBelowRoot(InodeId directory);
   bool IsLocked(const InodeChange& change);
   // Returns true if the leader must first recall a lease on `inode`.

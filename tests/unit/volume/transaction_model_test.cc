@@ -64,7 +64,8 @@ struct ModelTransaction : TestTransaction {
 struct MergeResult {
   Tree tree;
   bool has_conflict = false;
-  // A link of a changed file has left the root, or a directory above a change has lost its owner or a w or x bit.
+  // A link of a changed file has left the root; or a moved directory, or one above a change, has lost its owner or a w
+  // or x bit, or has a new ancestor that lacks an x bit.
   bool may_conflict = false;
 };
 
@@ -131,7 +132,13 @@ MergeResult Merge(const ModelTransaction& transaction, const Tree& live) {
   changed_files.merge(changed_directories);
   for (const auto& [id, base] : transaction.base) {
     if (!S_ISDIR(base.mode) || !live.contains(id)) continue;
-    if (live.at(id).user_id == base.user_id && (base.mode & ~live.at(id).mode & 0333) == 0) continue;
+    const bool has_restricted_new_ancestor = std::ranges::any_of(live, [&, id = id](const auto& ancestor) {
+      return (ancestor.second.mode & 0111) != 0111 && ListDescendants(live, ancestor.first).contains(id) &&
+             !ListDescendants(transaction.base, ancestor.first).contains(id);
+    });
+    const bool is_restricted = live.at(id).user_id != base.user_id || (base.mode & ~live.at(id).mode & 0333) != 0;
+    if (!is_restricted && !has_restricted_new_ancestor) continue;
+    result.may_conflict |= own.contains(id) && ListParents(own, id) != ListParents(transaction.base, id);
     result.may_conflict |= std::ranges::any_of(ListDescendants(result.tree, id),
                                                [&](InodeId descendant) { return changed_files.contains(descendant); });
   }

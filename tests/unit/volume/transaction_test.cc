@@ -145,6 +145,28 @@ TEST_F(TransactionTest, APermissionThatItsChangesNeededMustNotBeRevoked) {
   EXPECT_EQ(Commit(), Problems());
 }
 
+TEST_F(TransactionTest, AMoveBelowARestrictedDirectoryRevokesAPermission) {
+  Run(RemoveEntry{transaction_.Map(sub_), "deep"});
+  const InodeId vault = shard_.Create("vault", S_IFDIR | 0700, asset_);
+  Run(RenameEntry{asset_, "sub", vault, "sub"});
+  EXPECT_EQ(Commit(), (Problems{{kChanged, "/asset/vault"}}));
+  Run(SetAttributes{.inode = vault, .mode = 0755});
+  Run(SetAttributes{.inode = other_, .mode = 0750});
+  Run(RenameEntry{kRootInode, "asset", other_, "asset"});
+  EXPECT_EQ(Commit(), (Problems{{kChanged, "/other"}}));
+  Run(SetAttributes{.inode = other_, .mode = 0711});
+  EXPECT_EQ(Commit(), Problems());
+}
+
+TEST_F(TransactionTest, ADirectoryThatItMovesMustStayWritable) {
+  const InodeId target = shard_.Create("target", kDirectoryMode, transaction_.root);
+  Run(RenameEntry{transaction_.root, "sub", target, "sub"});
+  Run(SetAttributes{.inode = sub_, .mode = 0555});
+  EXPECT_EQ(Commit(), (Problems{{kChanged, "/asset/sub"}}));
+  Run(SetAttributes{.inode = sub_, .mode = 0755});
+  EXPECT_EQ(Commit(), Problems());
+}
+
 TEST_F(TransactionTest, ARevertConflicts) {
   shard_.CreateSnapshot("target");
   WriteFile(transaction_.root, "new");
