@@ -402,6 +402,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [core7-3-repair-after-successive-failures](bugs/servers/core7-3-repair-after-successive-failures.md): core7-3: repair after two successive failures took the space for writes
 - [core7-4-move-to-lost-cell](bugs/servers/core7-4-move-to-lost-cell.md): core7-4: a move to a lost cell blocked a healthy volume
 - [core9-1-two-followers-delete-their-maps](bugs/servers/core9-1-two-followers-delete-their-maps.md): core9-1: two followers delete their maps, and the loss of the leader then loses the shard
+- [corrupt-witness](bugs/servers/corrupt-witness.md): corrupt-witness: a damaged witness record counts as an old one (open)
 - [duplicate-request-after-move](bugs/servers/duplicate-request-after-move.md): A duplicate of a command applied again after a move
 - [fence5-2-name-in-lost-cell](bugs/servers/fence5-2-name-in-lost-cell.md): A lost cell blocked the names of its volumes
 - [fsck-move](bugs/servers/fsck-move.md): fsck-move: `fsck` failed during a `volume move`
@@ -515,8 +516,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: transactions
 
-- [commit-moved-directory](bugs/transactions/commit-moved-directory.md): A commit changes a directory that has been moved out of its owner's reach (open)
-- [import-view-name](bugs/transactions/import-view-name.md): `import` creates the name of a view in the live volume (open)
+- [commit-moved-directory](bugs/transactions/commit-moved-directory.md): A commit changes a directory that has been moved out of its owner's reach
+- [import-view-name](bugs/transactions/import-view-name.md): `import` creates the name of a view in the live volume
 
 ## Bugs: transfer
 

@@ -7,3 +7,5 @@
 - **Fix:** after such a refusal, the injector reads the status with `checks_nodes`. It still fails if that shows the store as
   drained, and otherwise waits for the drain. No other seed's timing changes.
 - **Test:** that seed, with that timing.
+- **Later:** that seed failed again, because a store that had returned with an old disk swept its objects between the refusal and the next
+  status. The injector now always asks the store, and excuses a refusal only if that store has started since the previous status.

@@ -174,13 +174,15 @@ class MirrorUpdate {
     for (const auto& [name, version] : ListSkippedReleases()) {
       // The target would not keep the copy: see KeepPassedVersion.
       if (writer_->feature_version() < kFeatureVersion5 || !status_.lost_offsets.empty() ||
-          !status_.lost_ranges.empty())
+          !status_.lost_ranges.empty()) {
         break;
+      }
       ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus target,
                                 co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id}));
       if (version >= status_.source_version || target.snapshot_sources.contains(name) ||
-          target.copied_versions.contains(version))
+          target.copied_versions.contains(version)) {
         continue;
+      }
       // It is a new one, because a superseded process may yet delete those that it has listed.
       const Result<SnapshotInfo> hidden = co_await CreateMirrorSnapshot(link_, source_, version);
       if (hidden.code() == ErrorCode::kStale && co_await IsAbsentFromSource(version)) continue;

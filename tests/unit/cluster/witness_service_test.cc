@@ -1,5 +1,6 @@
 #include "cluster/witness_service.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "rpc/rpc_client.h"
@@ -50,6 +51,23 @@ TEST_F(WitnessServiceTest, EveryResponseSurvivesAPowerLoss) {
     EXPECT_EQ(response.term, Term(term));
     EXPECT_EQ(response.position, position);
   }
+}
+
+// Known issue corrupt-witness.
+TEST_F(WitnessServiceTest, ADamagedRecordGivesNoOlderPositionUnderTheSameDiskId) {
+  int rollback_count = 0;
+  uint64_t index = 0;
+  // An odd and an even number of saves, so that the damaged copy is the newer one in at least one round.
+  for (const int save_count : {3, 4, 3}) {
+    WitnessResponse last;
+    for (int count = 0; count < save_count; ++count) last = *Call(Term(1), {Term(1), LogIndex(++index)});
+    host_.CutPower();
+    ASSERT_TRUE(host_.CorruptDisk("witness-state.0"));
+    StartStore();
+    const WitnessResponse response = *Call(Term());
+    if (response.disk == last.disk && response.position != last.position) ++rollback_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
 }
 
 TEST_F(WitnessServiceTest, VotesOncePerTermAndRefusesLowerTerms) {
