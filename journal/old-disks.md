@@ -71,6 +71,10 @@ So a healthy write saves a flush, less the wait for the slowest member, and a de
 gateway's flush was not built. Real processes gave one alternating round on a machine with a load of 163 on 32 cores, which shows only
 the direction: medians of 101 ms for 0.4, 118 ms with both witnesses and the gateway's flush, and 93 ms with witnesses alone.
 
+On [an idle VM](../docs/performance.md#this-version-against-04), in three alternating runs, 4 KiB writes with fsync went from 433 / 436 / 350 per second in 0.4 to
+584 / 548 / 418, creates with fsync x16 from 361 / 336 / 289 to 464 / 492 / 428, and `rm -r` from 529 / 515 / 428 files to 626 / 565 / 649.
+That compares whole versions, so it does not isolate the witnesses' share.
+
 ## What the tests found
 
 Seed 3761 passes, though its faults now fall differently. The new timing exposed three older defects:

@@ -68,4 +68,6 @@ of up to 50 ms instead of 5 ms, and lacked the check of a job's lookups.
 | `transaction begin`, with 1,000 files | 100 ms | 87 to 158 ms | 80 to 133 ms |
 | `transaction commit` of 1,000 replaced files | 100 ms | 254 to 479 ms | 262 to 440 ms |
 
-The commit misses its goal here, and has not been timed on an idle machine.
+On [an idle VM with a disk](../docs/performance.md#transactions), in three runs of three repetitions, `begin` took 26 to 43 ms with 1,000 files and
+25 to 39 ms with 10,000, and writes ran at 0.94 to 1.10 of the rate outside. **The commit misses its goal there too:** 84 to 192 ms, with a
+median of 133 ms and 8 of 9 above 100 ms. The times include 19 to 31 ms for the program's start.
