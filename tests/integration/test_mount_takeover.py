@@ -118,18 +118,30 @@ print("appended", flush=True)
 for _ in range(2):
     os.wait()
 """
-    client = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0")
-    other_path, size = shots_cluster.mount("shots", "--gateway", "gateway-1").path / "log", 8 * MIB + 1000
-    other_path.write_bytes(bytes(size))
-    appender = start_python(script, client.path / "log")
-    assert appender.stdout.readline() == "mapped\n"
-    with ThreadPoolExecutor(1) as executor, pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
-        print(file=appender.stdin, flush=True)
-        wait_until_blocked(appender)
-        executor.submit(other_path.stat)
-        time.sleep(1)  # That recalls the write lease, so the mount sends the append.
-        os.kill(client.get_pid(), signal.SIGSTOP)
-    wait_until(lambda: other_path.read_bytes()[size:] == b"xxxonce", "the append has committed", 20)
+    other_root, size = shots_cluster.mount("shots", "--gateway", "gateway-1").path, 8 * MIB + 1000
+    # A gateway gives up a write after 2 s without stores, and a stopped mount cannot repeat it. So a busy machine can
+    # miss the time in which the append commits. Only this set-up is repeated then.
+    for name in (f"log-{index}" for index in range(6)):
+        client = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0")
+        other_path = other_root / name
+        other_path.write_bytes(bytes(size))
+        appender = start_python(script, client.path / name)
+        assert appender.stdout.readline() == "mapped\n"
+        with ThreadPoolExecutor(1) as executor, pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
+            print(file=appender.stdin, flush=True)
+            wait_until_blocked(appender)
+            executor.submit(other_path.stat)
+            time.sleep(0.5)  # That recalls the write lease, so the mount sends the append.
+            os.kill(client.get_pid(), signal.SIGSTOP)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: other_path.read_bytes()[size:] == b"xxxonce", "the append has committed", 20)
+            break
+        assert other_path.read_bytes()[size:] in (b"xx", b"xxx")
+        appender.kill()
+        appender.stdin.close()
+        client.stop(signal.SIGKILL)
+    else:
+        pytest.fail("the append has not committed before the mount stopped, in any attempt")
     with pause_nodes(shots_cluster, shots_cluster.list_nodes("store")):
         # A takeover needs a running server. A second page fault keeps the open waiting once the first has ended.
         print(file=appender.stdin, flush=True)
