@@ -348,6 +348,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [sizes-1-repeated-hidden-truncation](bugs/page-cache/sizes-1-repeated-hidden-truncation.md): A second failed asynchronous write extended a shortened file with zeros
 - [sizes-2-probe-zeroes-spliced-page](bugs/page-cache/sizes-2-probe-zeroes-spliced-page.md): Lowering the kernel's size zeroes a page in a pipe
 - [sizes-3-write-reply-undoes-truncation](bugs/page-cache/sizes-3-write-reply-undoes-truncation.md): The reply to a write undid the kernel's update for a later truncation
+- [slow-growth-search](bugs/page-cache/slow-growth-search.md): slow-growth-search: the growth of a spliced file searches all processes (open)
 - [stress-12-many-stale-mappings](bugs/page-cache/stress-12-many-stale-mappings.md): Thousands of mappings were stale for seconds
 
 ## Bugs: releases

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, expect_errno, requires_root, run, start_python
+from mount_support import MIB, expect_errno, run, start_python
 from page_cache_support import (INTERFERENCE_SCRIPT, PAGE, RWF_NOAPPEND, append_bytes, is_waiting_for_page, pause_nodes,
                                 read_with_sendfile)
 
@@ -141,29 +141,6 @@ def test_growth_waits_for_a_preempted_process_that_has_received_the_descriptor(m
             append_bytes(mounts[1] / "log", b"line\n")
             os.fstat(file.fileno())
             assert read_run_time() > initial_run_time
-
-
-@requires_root
-def test_growth_does_not_inspect_a_process_that_has_not_run(shots_cluster, tmp_path):
-    mount = shots_cluster.mount("shots")
-    with open(mount.path / "log", "a+b", 0) as log, start_python("print(flush=True); input()") as sleeper:
-        def append_beside_mapping():
-            for _ in range(5):
-                log.write(b"line\n")
-                with mmap.mmap(log.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
-                    assert mapping[-1] == ord("\n")
-
-        assert sleeper.stdout.readline()
-        wait_until(lambda: "State:\tS" in Path(f"/proc/{sleeper.pid}/status").read_text(), "the process sleeps")
-        append_beside_mapping()
-        command = ["strace", "-f", "-e", "trace=%file", "-o", tmp_path / "trace", "-p", str(mount.get_pid())]
-        with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
-            assert b"attached" in tracer.stderr.readline()
-            append_beside_mapping()
-            tracer.terminate()
-        sleeper.stdin.write("\n")
-    trace = (tmp_path / "trace").read_text()
-    assert f"/proc/{os.getpid()}/task" in trace and f"/proc/{sleeper.pid}/" not in trace
 
 
 @pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])

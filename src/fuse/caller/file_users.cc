@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <map>
 #include <memory>
 
@@ -41,40 +40,11 @@ bool HasFewerDescriptors(pid_t thread_id, size_t count) {
 
 using UsersByInode = std::map<InodeId, std::vector<ThreadProgress>>;
 
-// Unlike a read of /proc, it opens no file.
-std::optional<Duration> ReadProcessCpuTime(pid_t process_id) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(process_id, &clock) != 0 || clock_gettime(clock, &time) != 0) return std::nullopt;
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-std::vector<pid_t> ListThreads(pid_t process_id) {
-  return ListNumericEntries(fmt::format("/proc/{}/task", process_id));
-}
-
-// A process that has slept, and has used no CPU time since, is not preempted. That is true of most.
-std::vector<pid_t> ListActiveProcesses(ProcessActivities& activities) {
-  ProcessActivities previous_activities = std::exchange(activities, {});
-  std::vector<pid_t> process_ids;
-  for (const pid_t process_id : ListNumericEntries("/proc")) {
-    const std::optional<Duration> cpu_time = ReadProcessCpuTime(process_id);
-    const auto previous = previous_activities.find(process_id);
-    const auto is_thread_asleep = [](pid_t thread_id) { return ReadRunTime(thread_id) == Duration::max(); };
-    const bool is_asleep =
-        previous != previous_activities.end() && previous->second.cpu_time == cpu_time &&
-        (previous->second.is_asleep || std::ranges::all_of(ListThreads(process_id), is_thread_asleep));
-    if (cpu_time) activities.emplace_hint(activities.end(), process_id, ProcessActivity{*cpu_time, is_asleep});
-    if (!is_asleep && process_id != getpid()) process_ids.push_back(process_id);
-  }
-  return process_ids;
-}
-
-UsersByInode ListRunnableUsers(const std::set<InodeId>& inodes, ProcessActivities& activities) {
+UsersByInode ListRunnableUsers(const std::set<InodeId>& inodes) {
   UsersByInode users;
-  for (const pid_t process_id : ListActiveProcesses(activities)) {
-    const std::vector<pid_t> thread_ids = ListThreads(process_id);
-    if (thread_ids.empty()) continue;
+  for (const pid_t process_id : ListNumericEntries("/proc")) {
+    const std::vector<pid_t> thread_ids = ListNumericEntries(fmt::format("/proc/{}/task", process_id));
+    if (thread_ids.empty() || process_id == getpid()) continue;
     // Each thread and each descriptor costs a read, so the shorter list is searched first.
     const bool checks_descriptors_first = HasFewerDescriptors(thread_ids.back(), thread_ids.size());
     std::set<InodeId> open_inodes;
@@ -98,13 +68,12 @@ UsersByInode ListRunnableUsers(const std::set<InodeId>& inodes, ProcessActivitie
 }  // namespace
 
 // No result can replace that of the scan, so it ignores the timeout.
-Task<Result<std::vector<ProcInspector::FileUsers>>> ProcInspector::ScanForFileUsers(std::vector<InodeId> inodes,
+Task<Result<std::vector<ProcInspector::FileUsers>>> ProcInspector::ScanForFileUsers(PosixRuntime& runtime,
+                                                                                    std::vector<InodeId> inodes,
                                                                                     Duration /*timeout*/) {
   const auto users = std::make_shared<UsersByInode>();
   const std::set<InodeId> distinct_inodes(inodes.begin(), inodes.end());
-  const auto activities = std::make_shared<ProcessActivities>(std::exchange(process_activities_, {}));
-  co_await runtime_.RunBlocking([=] { *users = ListRunnableUsers(distinct_inodes, *activities); });
-  process_activities_ = std::move(*activities);
+  co_await runtime.RunBlocking([=] { *users = ListRunnableUsers(distinct_inodes); });
   std::vector<FileUsers> outcomes;
   outcomes.reserve(inodes.size());
   for (const InodeId inode : inodes) outcomes.emplace_back((*users)[inode]);

@@ -31,7 +31,7 @@ ProcInspector::ProcInspector(PosixRuntime& runtime)
       entry_scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
                    std::bind_front(ScanForEntries, std::ref(runtime))),
       user_scans_(runtime, {.max_in_flight = 1, .max_batch_cost = SIZE_MAX, .timeout = kUserScanTimeout},
-                  std::bind_front(&ProcInspector::ScanForFileUsers, this)),
+                  std::bind_front(ScanForFileUsers, std::ref(runtime))),
       call_files_(kMaxCallFileCount),
       process_monitors_(kMaxSharedMonitorCount) {}
 

@@ -1,8 +1,6 @@
 // The CallerInspector of a real mount. The longer methods have their own source files in this directory.
 #pragma once
 
-#include <map>
-
 #include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/caller/exit_listener.h"
@@ -20,13 +18,6 @@ inline constexpr Duration kInspectionTimeout = 1s;
 // Parses the text of /proc/PID/mountinfo: whether `name` is on the path from the root of any Rowan mount to a mount
 // point within it.
 bool LeadsToMountPoint(std::string_view mount_table, std::string_view name);
-
-// What a search of all processes has seen of one.
-struct ProcessActivity {
-  Duration cpu_time{};
-  bool is_asleep = false;  // All its threads have been seen asleep since it has had `cpu_time`.
-};
-using ProcessActivities = std::map<pid_t, ProcessActivity>;
 
 class ProcInspector final : public CallerInspector {
  public:
@@ -75,13 +66,13 @@ class ProcInspector final : public CallerInspector {
   void RecordFailedExit(pid_t process_id, int wait_status);
   static Task<Result<std::vector<Result<bool>>>> ScanForEntries(PosixRuntime& runtime, std::vector<EntryName> entries,
                                                                 Duration timeout);
-  Task<Result<std::vector<FileUsers>>> ScanForFileUsers(std::vector<InodeId> inodes, Duration timeout);
+  static Task<Result<std::vector<FileUsers>>> ScanForFileUsers(PosixRuntime& runtime, std::vector<InodeId> inodes,
+                                                               Duration timeout);
   // Empty unless a short poll finds the thread asleep.
   std::optional<SystemCall> TryReadTransferCall(pid_t thread_id);
 
   PosixRuntime& runtime_;
   dev_t device_number_ = 0;                       // Of the mount.
-  ProcessActivities process_activities_;          // As of the last of `user_scans_`.
   Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
   Batcher<InodeId, FileUsers> user_scans_;        // The same.
   LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
