@@ -96,6 +96,19 @@ bool MergeDirectory(const Node& base, const Node& own, Node& live) {
   return true;
 }
 
+// Whether the directory `id` has been moved below one that a user who could search its former parent may not search.
+bool HasRestrictedNewAncestor(const Tree& base, const Tree& live, InodeId id) {
+  const std::vector<InodeId> former_parents = ListParents(base, id);
+  if (former_parents == ListParents(live, id)) return false;
+  const Node& former = base.at(former_parents.at(0));
+  return std::ranges::any_of(live, [&](const auto& entry) {
+    const auto& [ancestor_id, ancestor] = entry;
+    const bool is_equivalent = ancestor.user_id == former.user_id && (former.mode & ~ancestor.mode & 0111) == 0;
+    return (ancestor.mode & 0111) != 0111 && !is_equivalent && ListDescendants(live, ancestor_id).contains(id) &&
+           !ListDescendants(base, ancestor_id).contains(id);
+  });
+}
+
 MergeResult Merge(const ModelTransaction& transaction, const Tree& live) {
   const Tree& own = transaction.own;
   const InodeId root = RemoveBranchTag(transaction.root);
@@ -132,10 +145,7 @@ MergeResult Merge(const ModelTransaction& transaction, const Tree& live) {
   changed_files.merge(changed_directories);
   for (const auto& [id, base] : transaction.base) {
     if (!S_ISDIR(base.mode) || !live.contains(id)) continue;
-    const bool has_restricted_new_ancestor = std::ranges::any_of(live, [&, id = id](const auto& ancestor) {
-      return (ancestor.second.mode & 0111) != 0111 && ListDescendants(live, ancestor.first).contains(id) &&
-             !ListDescendants(transaction.base, ancestor.first).contains(id);
-    });
+    const bool has_restricted_new_ancestor = HasRestrictedNewAncestor(transaction.base, live, id);
     const bool is_restricted = live.at(id).user_id != base.user_id || (base.mode & ~live.at(id).mode & 0333) != 0;
     if (!is_restricted && !has_restricted_new_ancestor) continue;
     result.may_conflict |= own.contains(id) && ListParents(own, id) != ListParents(transaction.base, id);
