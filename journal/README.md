@@ -350,6 +350,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [sizes-3-write-reply-undoes-truncation](bugs/page-cache/sizes-3-write-reply-undoes-truncation.md): The reply to a write undid the kernel's update for a later truncation
 - [slow-growth-search](bugs/page-cache/slow-growth-search.md): slow-growth-search: the growth of a spliced file searches all processes (open)
 - [stress-12-many-stale-mappings](bugs/page-cache/stress-12-many-stale-mappings.md): Thousands of mappings were stale for seconds
+- [truncation-zeros](bugs/page-cache/truncation-zeros.md): truncation-zeros: `sendfile` copies zeros from a file that this host truncates and rewrites (open)
 
 ## Bugs: releases
 

@@ -107,7 +107,7 @@ readers, gave 145 wrong results in 1,750 appends. Linux fixed the cause in 2026,
 | Wait until every runnable thread with the file open has run | No wrong result in 390 appends. Finding them among 2,700 threads took 150 ms per append. |
 | The same among the openers and their descendants | No wrong result in 720 appends, but it misses a process that has received the descriptor through a socket. Such a process can splice a cached page without any request. |
 | All processes, reading the shorter of each one's lists of threads and of descriptors first | Built. It runs only when a file grows whose last page has been spliced or mapped. With 930 threads, 151 appends beside three readers took 5.5, 4.9 and 4.4 s, against 4.2, 3.2 and 4.2 s for the row above. Not rerun with `preempt=full`. |
-| The same, but skipping a process that was seen asleep and has used no CPU time since | Built in 4b294fed, and reverted. That clock needs no `/proc`, but probably lags for a thread that has just woken on another CPU: `test_copies_of_a_file_that_this_host_truncates_have_no_zeros` then saw zeros in 2 of 26 runs under heavy load, and 0.4 in none of 24. Among 1,000 idle and about 850 mostly busy processes on an overloaded machine, an append took 74, 72 and 66 ms of the mount's CPU time, against 147, 127 and 124 ms. Mappable files need no search. |
+| The same, but skipping a process that was seen asleep and has used no CPU time since | Built in 4b294fed, and reverted. That clock needs no `/proc`, but may lag for a thread that has just woken on another CPU. It was a wrong guess at the cause of [truncation-zeros](bugs/page-cache/truncation-zeros.md), which the revert did not end. Among 1,000 idle and about 850 mostly busy processes on an overloaded machine, an append took 74, 72 and 66 ms of the mount's CPU time, against 147, 127 and 124 ms. Mappable files need no search. |
 
 A splice that races with a truncation to the middle of a page can see the zeroed remainder, as it can on a local disk.
 
