@@ -445,6 +445,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator7-7-empty-gateway-as-witness](bugs/servers/operator7-7-empty-gateway-as-witness.md): operator7-7: a gateway with an empty disk ends a shard's wait
 - [operator9-5-moves-starve-each-other](bugs/servers/operator9-5-moves-starve-each-other.md): operator9-5: a move to a lost cell blocked the other moves of its shard
 - [operator9-6-frozen-volume-waits-for-other-moves](bugs/servers/operator9-6-frozen-volume-waits-for-other-moves.md): operator9-6: a volume stayed frozen while other moves waited for a lost cell
+- [overload-failures](bugs/servers/overload-failures.md): overload-failures: three tests fail on an overloaded machine (open)
 - [record-cache-rehash](bugs/servers/record-cache-rehash.md): Reads alone caused elections
 - [refusal-reason-lost](bugs/servers/refusal-reason-lost.md): The retry of a refused command got a wrong reason
 - [review-3-index-not-rebuilt](bugs/servers/review-3-index-not-rebuilt.md): review-3: a store never rebuilds an index whose damage a compaction finds

@@ -21,8 +21,8 @@ REPOSITORY = Path(__file__).resolve().parents[1]
 SUITES = ("unit", "models", "python")
 TIMEOUT_SECONDS = 1800
 MAX_SHARDS_PER_PROGRAM = 16
-# Each pytest worker runs a cluster of 13 processes, and spends much of its time waiting for timeouts.
-JOBS_PER_PYTEST_WORKER = 1.6
+# Each pytest worker runs a cluster of 13 processes. 20 workers overload 32 shared vCPUs, and are no faster.
+JOBS_PER_PYTEST_WORKER = 2.5
 OUTPUT_TAIL_LINE_COUNT = 150
 
 
