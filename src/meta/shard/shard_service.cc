@@ -1,11 +1,6 @@
 #include "meta/shard/shard_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <algorithm>
-
 #include "cluster/clock_poll.h"
-#include "lease/lease_keys.h"
 #include "meta/shard/request_log.h"
 #include "rpc/schema/revision.h"
 #include "rpc/schema/transaction_support.h"
@@ -13,128 +8,8 @@
 namespace rowan {
 namespace {
 
-// A release holds a volume for milliseconds. Waiting is cheaper than having clients send their payload again.
-constexpr Duration kMaxHoldWait = 500ms;
 constexpr Duration kExpiryPollInterval = 10ms;
 constexpr Duration kMapCheckPollInterval = 5ms;
-constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
-// Even at their longest encoding, they fit into one message.
-constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
-
-bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) {
-  VolumeId checked_volume;
-  return std::ranges::any_of(mutations, [&](const Mutation& mutation) {
-    if (std::exchange(checked_volume, mutation.volume) == mutation.volume) return false;
-    const Result<VolumeSummary> summary = state.queries().GetVolumeSummary(mutation.volume);
-    return summary.ok() && summary->hold.has_value();
-  });
-}
-
-std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations) {
-  const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
-    const Result<Answer> child = state.queries().AnswerQuery({.view = {volume}, .query = lookup}).answer;
-    return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
-  };
-  state.queries().PrefetchNames(mutations);
-  std::vector<LeaseKey> keys;
-  for (const Mutation& mutation : mutations) {
-    AppendChangedKeys(mutation, find_child, keys);
-    AppendAbortedKeys(state, mutation, keys);
-  }
-  return keys;
-}
-
-Result<std::vector<VersionedAnswer>> AnswerQueries(ShardState& state, const std::vector<ViewQuery>& queries) {
-  std::vector<VersionedAnswer> answers;
-  answers.reserve(queries.size());
-  state.queries().PrefetchAnswers(queries);
-  size_t extent_count = 0;
-  for (const ViewQuery& query : queries) {
-    const Result<Answer>& answer = answers.emplace_back(state.queries().AnswerQuery(query)).answer;
-    // The gateway then splits the batch, or reads the range in pages.
-    if (answer.code() == ErrorCode::kTooLarge) return answer.status();
-    if (const auto* map = answer.ok() ? std::get_if<ExtentMap>(&*answer) : nullptr) extent_count += map->extents.size();
-    if (extent_count > kMaxExtentsPerBatch) {
-      return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
-    }
-  }
-  return answers;
-}
-
-// Without a `holder`, the leases are only offers. Returns true if any answer has got one.
-bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector<ViewQuery>& queries,
-                 std::vector<VersionedAnswer>& answers) {
-  bool has_granted = false;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const ViewQuery& query = queries[index];
-    VersionedAnswer& answer = answers[index];
-    answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false));
-    if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
-      answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
-    }
-    const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
-    if (watch != nullptr && answer.answer.ok() && !query.view.snapshot) {
-      answer.lease = leases.GrantWatch(holder, query.view.volume, *watch);
-    }
-    has_granted |= answer.lease.has_value();
-  }
-  return has_granted;
-}
-
-// Fills MutationResult::leased_answers, right after `request` has applied.
-void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder, const CommitRequest& request,
-                      CommitResponse& response) {
-  std::vector<std::pair<MutationResult*, LeasedAnswer>> candidates;
-  std::vector<LeaseKeys> keys;
-  for (size_t index = 0; index < request.mutations.size(); ++index) {
-    const Mutation& mutation = request.mutations[index];
-    Result<MutationResult>& result = response.mutation_results[index];
-    if (!mutation.requests_leases || !result.ok()) continue;
-    for (Query& follow_up : ListFollowUpQueries(mutation, *result)) {
-      ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
-      VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
-      keys.push_back(GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
-      candidates.emplace_back(&*result, LeasedAnswer{std::move(query.query), std::move(answer)});
-    }
-  }
-  if (keys.empty() || !shard.CheckStorage().ok()) return;
-  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
-  for (size_t index = 0; index < grants.size(); ++index) {
-    auto& [result, leased] = candidates[index];
-    leased.response.lease = grants[index];
-    if (grants[index]) result->leased_answers.push_back(std::move(leased));
-  }
-}
-
-// As GrantLeases, but without the quiet period, for files that are often read right after they were written. A large
-// file that its writers have closed is leased whole, because a host reads ahead only under a lease. The lookup of any
-// other gets a lease on its name and permissions, which answers several later requests of the same system call.
-bool LeaseChangedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
-                       const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
-  std::vector<VersionedAnswer*> candidates;
-  std::vector<LeaseKeys> keys;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const ViewQuery& query = queries[index];
-    VersionedAnswer& answer = answers[index];
-    const Attributes* file = GetAttributes(answer.answer);
-    if (file == nullptr || !S_ISREG(file->mode)) continue;
-    LeaseKeys file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
-    const LeaseKey whole_key = file_keys.subject;
-    if (!whole_key || (answer.lease && answer.lease->keys.subject == whole_key)) continue;
-    if (file->size < kMinStreamedFileBytes || !state.queries().IsFinished(query.view.volume, file->inode)) {
-      file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
-      if (answer.lease || file_keys.subject == whole_key) continue;
-    }
-    candidates.push_back(&answer);
-    keys.push_back(file_keys);
-  }
-  if (keys.empty()) return false;
-  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
-  for (size_t index = 0; index < grants.size(); ++index) {
-    if (grants[index]) candidates[index]->lease = grants[index];
-  }
-  return std::ranges::any_of(grants, [](const auto& grant) { return grant.has_value(); });
-}
 
 template <typename Request>
 bool EndsAllReadLeases(const Request& request) {
@@ -143,40 +18,6 @@ bool EndsAllReadLeases(const Request& request) {
   }
   return std::is_same_v<Request, ResizeShardVolumeRequest> || std::is_same_v<Request, DeleteShardVolumeRequest>;
 }
-
-Task<Result<GarbageReport>> CompactAndCollect(Runtime& runtime, CollectGarbageRequest request,
-                                              ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
-                                              GarbageCollector& collector) {
-  if (!request.keeps_deleted_snapshots) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
-  }
-  // The first pass may have begun before the request, and the second can leave objects sparse for the third.
-  constexpr uint32_t kMaxCompactionPasses = 3;
-  CollectionProgress progress = request.progress.value_or(CollectionProgress());
-  GarbageReport compaction;
-  if (!progress.compaction_end_time) {
-    ROWAN_CO_ASSIGN_OR_RETURN(compaction, co_await compactor.Compact(CompactionMode::kBackground));
-    if (!compaction.has_more_work &&
-        (compaction.relocated_bytes == 0 || ++progress.compaction_pass_count >= kMaxCompactionPasses)) {
-      progress.compaction_end_time = runtime.GetWallTime();
-    }
-  }
-  // Recoding would copy the garbage that compaction is about to drop.
-  const bool is_compacting = !progress.compaction_end_time;
-  GarbageReport recoding;
-  if (!is_compacting) {
-    const TimePoint now = runtime.Now();
-    recoding = co_await recoder.RecodeNow(now - (runtime.GetWallTime() - *progress.compaction_end_time));
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report,
-                            co_await collector.Collect(Duration::zero(), /*waits_for_watermarks=*/!is_compacting));
-  report.relocated_bytes = compaction.relocated_bytes + recoding.relocated_bytes;
-  report.has_more_work |= is_compacting || recoding.has_more_work;
-  report.progress = progress;
-  co_return report;
-}
-
-Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>> task) { future.Set(co_await task); }
 
 }  // namespace
 
@@ -317,33 +158,6 @@ Task<Result<typename Command::Response>> ShardService::ProposeCut(Command comman
   co_return co_await shard_.Propose(std::move(command));
 }
 
-Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitCommand command) {
-  if (!IsLeading() || leadership_->term != term) co_return shard_.group().MakeNotLeaderError();
-  std::vector<Mutation>& mutations = command.mutations;
-  std::vector<std::pair<size_t, Status>> refusals;
-  VolumeDrains::CommitTime commit_time;
-  const absl::Cleanup set_commit_time = [&commit_time, &runtime = context_.runtime] {
-    if (commit_time) *commit_time = runtime.Now();
-  };
-  for (size_t index = 0; index < mutations.size(); ++index) {
-    if (leadership_->leases->watches().PreventsWriteLease(mutations[index])) {
-      mutations[index].requests_write_lease = false;
-    }
-    Status status = leadership_->drains.AdmitMutation(mutations[index], commit_time);
-    if (status.ok()) status = leadership_->cuts->AdmitMutation(mutations[index]);
-    if (!status.ok()) {
-      refusals.emplace_back(index, std::move(status));
-    } else if (!refusals.empty()) {
-      mutations[index - refusals.size()] = std::move(mutations[index]);
-    }
-  }
-  mutations.resize(mutations.size() - refusals.size());
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard_.Propose(std::move(command)));
-  auto& results = response.mutation_results;
-  for (auto& [index, status] : refusals) results.emplace(results.begin() + index, std::move(status));
-  co_return response;
-}
-
 template <typename Request, typename Command>
 Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
@@ -451,83 +265,6 @@ Task<Result<AuditPage>> ShardService::HandleListAuditRecords(const PeerIdentity&
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ListAuditRecords(request); });
 }
 
-Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {
-  const GroupId group = request.group;
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
-  // A removed gateway is no observer (I15), and may not know of its removal.
-  const auto& nodes = context_.cluster.topology().nodes;
-  if (const auto found = nodes.find(request.node); found != nodes.end() && found->second.state == NodeState::kRemoved) {
-    co_return MakeError(ErrorCode::kUnavailable, "{} has been removed", found->second.name);
-  }
-  const LeaseReturn lease_return = std::exchange(request.lease_return, {});
-  leadership_->leases->HandleReturn(lease_return);
-  const TimePoint deadline = context_.runtime.Now() + kMaxHoldWait;
-  while (IsAnyVolumeHeld(shard_.state(), request.mutations) &&
-         co_await WaitUntil(context_.runtime, shard_.proposal_completed(), deadline)) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
-  }
-  const auto list_keys = [&] { return ListChangedKeys(shard_.state(), request.mutations); };
-  co_await shard_.group().PreloadRecords(list_keys);
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
-  leadership_->expiry_monitor.RecordMutations(request.mutations);
-  request.is_space_low = shard_.group().IsSpaceLow();
-  const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
-  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  Task<Result<CommitResponse>> proposal = ProposeCommit(leadership_->term, ConvertFields<CommitCommand>(request));
-  co_await leases->watches().RevokeForWriteLeases(request.mutations);
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await leases->RunChange(list_keys, std::move(proposal)));
-  if (CheckLeadership(group).ok()) {
-    leadership_->transaction_worker.HandleMutations(request.mutations);
-    AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
-    for (size_t index = 0; index < request.mutations.size(); ++index) {
-      if (response.mutation_results[index].ok()) leadership_->recalls->RecordFlush(request.mutations[index]);
-      if (response.mutation_results[index].code() != ErrorCode::kRecallNeeded) continue;
-      leadership_->recalls->StartRecallsFor(request.mutations[index]);
-    }
-  }
-  response.commit_point = shard_.GetCommitPoint();
-  response.is_witnessed = shard_.group().HasWitnesses();
-  response.batch_interval = batch_interval;
-  co_await leases->watches().RevokeForChanges(request.mutations, response.mutation_results);
-  co_return response;
-}
-
-Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& peer, ValidateRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  const Term term = leadership_->term;
-  if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
-  ValidateResponse response;
-  ROWAN_CO_ASSIGN_OR_RETURN(response.answers, co_await shard_.RunQuery([&](ShardState& state) {
-    return AnswerQueries(state, request.queries);
-  }));
-  if (shard_.group().GetLeaderTerm() != term) co_return shard_.group().MakeNotLeaderError();
-
-  Leadership& leadership = *leadership_;
-  const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
-  bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
-  is_any_leasable |= LeaseChangedFiles(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
-  if (is_any_leasable && holder != request.lease_holder) {
-    // A lease saves more than the quorum round that it needs.
-    request.polls_followers = false;
-    co_return co_await HandleValidate(peer, std::move(request));
-  }
-  if (request.polls_followers) response.expected_term_reports = shard_.group().ListExpectedTermReports();
-  response.commit_point = shard_.GetCommitPoint();
-  response.batch_interval = leadership.pacer.RecordBatch(context_.runtime.Now());
-  response.allows_term_polls = leadership.pacer.IsLightlyLoaded();
-  co_return response;
-}
-
-Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*peer*/, SyncShardLeasesRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  if (request.sync.kind == LeaseSyncKind::kRenew) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
-    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  }
-  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  co_return co_await leases->HandleSync(request.sync);
-}
-
 Task<Result<std::vector<Result<RecallNotice>>>> ShardService::HandleWatchRecalls(const PeerIdentity& /*peer*/,
                                                                                  WatchShardRecallsRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
@@ -577,53 +314,6 @@ Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdenti
                                                                 ReadDifferenceRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ReadDifference(request); });
-}
-
-Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
-                                                                        CheckObjectsRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
-    return state.garbage().GetObjectStates(request.objects);
-  });
-}
-
-Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const PeerIdentity& /*peer*/,
-                                                                       ListVolumeObjectsRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.garbage().ListObjects(request); });
-}
-
-Task<Result<std::vector<ObjectForward>>> ShardService::HandleFindForwards(const PeerIdentity& /*peer*/,
-                                                                          FindForwardsRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.garbage().FindForwards(request); });
-}
-
-Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentity& /*peer*/,
-                                                               CollectGarbageRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  // The work belongs to the term, not to this handler. Concurrent requests share it.
-  Leadership& leadership = *leadership_;
-  const bool starts_round = leadership.tasks.size() == 0;
-  if (starts_round) {
-    leadership.requested_collection = {};
-    leadership.tasks.Spawn(
-        Fulfill(leadership.requested_collection,
-                CompactAndCollect(context_.runtime, request, leadership.expiry_monitor, leadership.compactor,
-                                  leadership.recoder, leadership.garbage_collector)));
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await leadership.requested_collection.Get());
-  if (!starts_round || !request.progress) {
-    report.progress = request.progress;
-  }
-  // Another caller's round began before this request, and may have skipped steps.
-  report.has_more_work |= !starts_round;
-  co_return report;
-}
-
-Task<Result<bool>> ShardService::HandleReclaimSpace(const PeerIdentity& /*peer*/, ReclaimSpaceRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  co_return co_await leadership_->space_reclaimer.Reclaim();
 }
 
 }  // namespace rowan

@@ -1,0 +1,119 @@
+// The part of ShardService that answers the queries of gateways, and grants leases on the answers.
+#include <algorithm>
+
+#include "lease/lease_keys.h"
+#include "meta/shard/shard_service.h"
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
+// Even at their longest encoding, they fit into one message.
+constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
+
+Result<std::vector<VersionedAnswer>> AnswerQueries(ShardState& state, const std::vector<ViewQuery>& queries) {
+  std::vector<VersionedAnswer> answers;
+  answers.reserve(queries.size());
+  state.queries().PrefetchAnswers(queries);
+  size_t extent_count = 0;
+  for (const ViewQuery& query : queries) {
+    const Result<Answer>& answer = answers.emplace_back(state.queries().AnswerQuery(query)).answer;
+    // The gateway then splits the batch, or reads the range in pages.
+    if (answer.code() == ErrorCode::kTooLarge) return answer.status();
+    if (const auto* map = answer.ok() ? std::get_if<ExtentMap>(&*answer) : nullptr) extent_count += map->extents.size();
+    if (extent_count > kMaxExtentsPerBatch) {
+      return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
+    }
+  }
+  return answers;
+}
+
+// Without a `holder`, the leases are only offers. Returns true if any answer has got one.
+bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector<ViewQuery>& queries,
+                 std::vector<VersionedAnswer>& answers) {
+  bool has_granted = false;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const ViewQuery& query = queries[index];
+    VersionedAnswer& answer = answers[index];
+    answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false));
+    if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
+      answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
+    }
+    const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
+    if (watch != nullptr && answer.answer.ok() && !query.view.snapshot) {
+      answer.lease = leases.GrantWatch(holder, query.view.volume, *watch);
+    }
+    has_granted |= answer.lease.has_value();
+  }
+  return has_granted;
+}
+
+// As GrantLeases, but without the quiet period, for files that are often read right after they were written. A large
+// file that its writers have closed is leased whole, because a host reads ahead only under a lease. The lookup of any
+// other gets a lease on its name and permissions, which answers several later requests of the same system call.
+bool LeaseChangedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
+                       const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
+  std::vector<VersionedAnswer*> candidates;
+  std::vector<LeaseKeys> keys;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const ViewQuery& query = queries[index];
+    VersionedAnswer& answer = answers[index];
+    const Attributes* file = GetAttributes(answer.answer);
+    if (file == nullptr || !S_ISREG(file->mode)) continue;
+    LeaseKeys file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
+    const LeaseKey whole_key = file_keys.subject;
+    if (!whole_key || (answer.lease && answer.lease->keys.subject == whole_key)) continue;
+    if (file->size < kMinStreamedFileBytes || !state.queries().IsFinished(query.view.volume, file->inode)) {
+      file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
+      if (answer.lease || file_keys.subject == whole_key) continue;
+    }
+    candidates.push_back(&answer);
+    keys.push_back(file_keys);
+  }
+  if (keys.empty()) return false;
+  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
+  for (size_t index = 0; index < grants.size(); ++index) {
+    if (grants[index]) candidates[index]->lease = grants[index];
+  }
+  return std::ranges::any_of(grants, [](const auto& grant) { return grant.has_value(); });
+}
+
+}  // namespace
+
+Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& peer, ValidateRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  const Term term = leadership_->term;
+  if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
+  ValidateResponse response;
+  ROWAN_CO_ASSIGN_OR_RETURN(response.answers, co_await shard_.RunQuery([&](ShardState& state) {
+    return AnswerQueries(state, request.queries);
+  }));
+  if (shard_.group().GetLeaderTerm() != term) co_return shard_.group().MakeNotLeaderError();
+
+  Leadership& leadership = *leadership_;
+  const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
+  bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
+  is_any_leasable |= LeaseChangedFiles(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
+  if (is_any_leasable && holder != request.lease_holder) {
+    // A lease saves more than the quorum round that it needs.
+    request.polls_followers = false;
+    co_return co_await HandleValidate(peer, std::move(request));
+  }
+  if (request.polls_followers) response.expected_term_reports = shard_.group().ListExpectedTermReports();
+  response.commit_point = shard_.GetCommitPoint();
+  response.batch_interval = leadership.pacer.RecordBatch(context_.runtime.Now());
+  response.allows_term_polls = leadership.pacer.IsLightlyLoaded();
+  co_return response;
+}
+
+Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*peer*/, SyncShardLeasesRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  if (request.sync.kind == LeaseSyncKind::kRenew) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
+    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  }
+  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  co_return co_await leases->HandleSync(request.sync);
+}
+
+}  // namespace rowan
