@@ -4,6 +4,7 @@
   init     once: writes DIRECTORY from the machines' addresses; copy it to every machine
   serve    on every machine: starts its servers in the background
   prepare  on the first host, before each wave: writes the asset version that the wave will publish
+  mount    optional, on every host: starts the mounts of the next `run` all at once, which otherwise starts its own
   run      on every machine, with one --start-at: prints its report, for tools/merge_wave_reports.py
   programs on one host, after `prepare`: prints the seconds of the workloads of tools/benchmark.py programs
   local    as root: all steps on this machine, with a tenth of a farm slice's hosts and of its servers' bandwidth
@@ -19,6 +20,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +38,7 @@ Report = dict[str, Any]
 SYSTEMS: dict[str, type[Machine]] = {"rowan": RowanMachine, "moosefs": MooseFsMachine,
                                      "moosefs-cached": CachedMooseFsMachine}
 SAMPLE_INTERVAL_SECONDS = 0.5
+MOUNTS_FILE_NAME = "mounts.json"
 
 
 def declare_local_arguments(local: argparse.ArgumentParser) -> None:
@@ -60,23 +63,25 @@ def declare_local_arguments(local: argparse.ArgumentParser) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     steps = parser.add_subparsers(dest="step", required=True)
-    init, serve, prepare, run, programs = map(steps.add_parser, ("init", "serve", "prepare", "run", "programs"))
+    init, serve, prepare, mount, run, programs = map(steps.add_parser,
+                                                     ("init", "serve", "prepare", "mount", "run", "programs"))
     declare_local_arguments(local := steps.add_parser("local"))
-    for step in (init, serve, prepare, run, programs):
+    for step in (init, serve, prepare, mount, run, programs):
         step.add_argument("directory", type=Path, metavar="DIRECTORY")
     for role in ("meta", "stores", "gateways", "hosts"):
-        init.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS")
+        init.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS",
+                          help="" if role == "hosts" else "a repeated address runs several")
     init.add_argument("--sites", nargs="+", metavar="ADDRESS", help="(default: --gateways)")
-    init.add_argument("--port", type=int, default=7100, help="the first of Rowan's four ports (default: 7100)")
+    init.add_argument("--port", type=int, default=7100, help="the first of each machine's ports (default: 7100)")
     init.add_argument("--program", default=str(ROWAN_BINARY), help="the build under test (default: $ROWAN_BINARY)")
     init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Rowan's nodes")
-    for step in (serve, prepare, run, programs):
+    for step in (serve, prepare, mount, run, programs):
         step.add_argument("address", metavar="ADDRESS", help="of this machine, as given to init")
         step.add_argument("--system", choices=SYSTEMS, default="rowan",
                           help="moosefs-cached uses the servers of moosefs, with hour-long asset caches")
         step.add_argument("--state-directory", type=Path, required=True, metavar="DIRECTORY",
                           help="for this machine's data; one for Rowan and another for MooseFS")
-    for step in (prepare, run, local):
+    for step in (prepare, mount, run, local):
         step.add_argument("--shape", choices=SHAPES, default="one-shot", help="(default: one-shot) " + "; ".join(
             f"{name}: {shape.description}" for name, shape in SHAPES.items()))
     for step in (run, local):
@@ -85,8 +90,11 @@ def parse_arguments() -> argparse.Namespace:
                           help="how much longer machines are measured, while the last tasks finish (default: 5)")
         step.add_argument("--tasks-per-host", type=int, default=1, metavar="COUNT", help="(default: 1)")
     run.add_argument("--start-at", type=int, required=True, metavar="UNIX_SECONDS")
-    run.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT",
-                     help="each has its own mounts; --release-options may contain its {address} and {index}")
+    for step in (mount, run):
+        step.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT",
+                          help="each has its own mounts; --release-options may contain its {address} and {index}")
+        step.add_argument("--no-compositor-mounts", action="store_true",
+                          help="read a host's frames through the shot mount of the machine's next host")
     run.add_argument("--fault", choices=["kill", "pause"],
                      help="of Rowan's processes in --state-directory, after a third of the wave")
     run.add_argument("--in-namespace", action="store_true", help="count the CPU time of this network namespace only")
@@ -94,8 +102,8 @@ def parse_arguments() -> argparse.Namespace:
     programs.add_argument("--files", type=int, default=800, metavar="COUNT", help="as in tools/benchmark.py programs")
     for name, target, parsers in [("assets", "`rowan bench assets`", [prepare, local]),
                                   ("render", "`rowan bench render`", [run, local]),
-                                  ("mount", "the shot mounts", [run, programs, local]),
-                                  ("release", "the asset mounts", [run, local])]:
+                                  ("mount", "the shot mounts", [mount, run, programs, local]),
+                                  ("release", "the asset mounts", [mount, run, local])]:
         for step in parsers:
             step.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
                               help=f"more options for {target}, as in --{name}-options='--NAME VALUE'")
@@ -106,17 +114,42 @@ def sleep_until(unix_seconds: float) -> None:
     time.sleep(max(0, unix_seconds - time.time()))
 
 
-def start_wave(machine: Machine, arguments: argparse.Namespace) -> "subprocess.Popen[bytes]":
-    part_index, host_count = machine.layout.hosts.index(machine.address), arguments.hosts_per_machine
+def mount_hosts(machine: Machine, arguments: argparse.Namespace) -> Report:
+    """Returns the mounts as "options" of `rowan bench render`, and the time until each host was ready."""
+    shape = SHAPES[arguments.shape]
+    release_options = merge_options(shape.release if arguments.system == "rowan" else {}, arguments.release_options)
+    start_time = time.monotonic()
+
+    def mount_host(index: int) -> tuple[list[str], float]:
+        mounts = machine.mount_host(arguments.mount_options,
+                                    [word.format(address=machine.address, index=index) for word in release_options],
+                                    not arguments.no_compositor_mounts)
+        return [f"--{name}={path}" for name, path in asdict(mounts).items() if path], time.monotonic() - start_time
+
+    with ThreadPoolExecutor(arguments.hosts_per_machine) as executor:
+        options, seconds = zip(*executor.map(mount_host, range(arguments.hosts_per_machine)))
+    return {"options": sum(options, []), "seconds": seconds, "mount_points": list(map(str, machine.mount_points))}
+
+
+def acquire_mounts(machine: Machine, arguments: argparse.Namespace) -> Report:
+    """Takes over the mounts of the step `mount`, or else starts them."""
+    path = machine.state_directory / MOUNTS_FILE_NAME
+    if not path.exists():
+        return mount_hosts(machine, arguments)
+    mounts: Report = json.loads(path.read_text())
+    path.unlink()
+    for mount_point in mounts["mount_points"]:
+        machine.unmount_at_cleanup(Path(mount_point))
+    return mounts
+
+
+def start_wave(machine: Machine, mounts: Report, arguments: argparse.Namespace) -> "subprocess.Popen[bytes]":
+    part_index, host_count = machine.layout.hosts.index(machine.address), len(mounts["seconds"])
     shape = SHAPES[arguments.shape]
     command = [ROWAN_BINARY, "bench", "render", "--json", "--through-current", "--duration", arguments.duration,
                "--tasks", host_count * arguments.tasks_per_host, "--wave", arguments.start_at, "--part", part_index,
-               "--start-at", arguments.start_at, *merge_options(shape.render, arguments.render_options)]
-    release_options = merge_options(shape.release if arguments.system == "rowan" else {}, arguments.release_options)
-    for index in range(host_count):
-        mounts = machine.mount_host(arguments.mount_options,
-                                    [word.format(address=machine.address, index=index) for word in release_options])
-        command += ["--assets", mounts.assets, "--shots", mounts.shots, "--compositor", mounts.compositor]
+               "--start-at", arguments.start_at, *merge_options(shape.render, arguments.render_options),
+               *mounts["options"]]
     wave = machine.cleanup.enter_context(subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE))
     machine.cleanup.callback(wave.kill)
     return wave
@@ -162,8 +195,13 @@ def sample_counters(machine: Machine, arguments: argparse.Namespace) -> list[dic
 
 def run_wave(machine: Machine, arguments: argparse.Namespace) -> Report:
     """A machine that is not a host only measures itself. The first host publishes a release during the wave."""
-    report: Report = {"roles": machine.layout.list_roles(machine.address), "start_time": arguments.start_at}
-    wave = start_wave(machine, arguments) if "hosts" in report["roles"] else None
+    report: Report = {"roles": machine.layout.list_roles(machine.address), "start_time": arguments.start_at,
+                      "address": machine.address, "core_count": os.cpu_count()}
+    wave = None
+    if "hosts" in report["roles"]:
+        mounts = acquire_mounts(machine, arguments)
+        report["mount_seconds"] = mounts["seconds"]
+        wave = start_wave(machine, mounts, arguments)
     with ThreadPoolExecutor() as executor:
         samples = executor.submit(sample_counters, machine, arguments)
         if machine.address == machine.layout.hosts[0]:
@@ -216,16 +254,15 @@ def compare_locally(arguments: argparse.Namespace) -> None:
 
 
 def time_programs(machine: Machine, arguments: argparse.Namespace) -> Report:
-    mounts = machine.mount_host(arguments.mount_options, [])
+    shots, compositor = machine.mount_shots(arguments.mount_options), machine.mount_shots(arguments.mount_options)
     input_directory = Path(machine.cleanup.enter_context(tempfile.TemporaryDirectory()))
     input_directory.chmod(0o755)
     programs = Programs(input_directory / "inputs", arguments.files)
     report = {}
     for name in arguments.only:
         directory_name = f"{name}-{time.time_ns()}"
-        create_user_directory(mounts.shots / directory_name)
-        report[name] = round(WORKLOADS[name](programs, mounts.shots / directory_name,
-                                             mounts.compositor / directory_name), 3)
+        create_user_directory(shots / directory_name)
+        report[name] = round(WORKLOADS[name](programs, shots / directory_name, compositor / directory_name), 3)
     return report
 
 
@@ -249,6 +286,9 @@ def run_step(arguments: argparse.Namespace) -> None:
                 machine.write_next_assets(options)
                 machine.publish_assets()
             machine.write_next_assets(options)
+        elif arguments.step == "mount":
+            (machine.state_directory / MOUNTS_FILE_NAME).write_text(json.dumps(mount_hosts(machine, arguments)))
+            cleanup.pop_all()
         elif arguments.step == "programs":
             print(json.dumps(time_programs(machine, arguments)))
         else:

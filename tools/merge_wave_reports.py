@@ -7,6 +7,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from harness.wave_timeline import analyze_cold_wave, format_cold_wave
 from merge_load_reports import Report, compute_percentiles, read_report
 
 TASK_LATENCIES = ("cold_start", "cold_task", "warm_task")
@@ -50,7 +51,8 @@ def merge_reports(reports: list[Report]) -> Report:
         "tasks_by_version": sum((Counter(wave["tasks_by_version"]) for wave in waves), Counter()),
         "publish_seconds": max(report.get("publish_seconds", 0) for report in reports),
         "failures": [message for wave in waves for message in wave["first_wrong_answers"] + wave["first_errors"]],
-        "roles": sum_role_usage(reports, seconds), "latencies": merge_latencies(waves)}
+        "roles": sum_role_usage(reports, seconds), "latencies": merge_latencies(waves),
+        "cold_wave": analyze_cold_wave(reports)}
 
 
 def format_summary(report: Report) -> list[str]:
@@ -91,6 +93,7 @@ def format_report(report: Report, includes_calls: bool = True) -> str:
     lines += [*format_summary(report), *format_roles(report["roles"], task_count)]
     if not includes_calls:
         return "\n".join(lines)
+    lines += format_cold_wave(report["cold_wave"])
     lines += ["", f"{'phase.call':28}{'per task':>10}{'ms/task':>10}{'mean ms':>10}{'p50':>10}{'p99':>10}{'max':>10}"]
     lines += [f"{name:28}{row['count'] / task_count:10.2f}{row['sum'] / task_count:10.1f}"
               f"{row['sum'] / row['count']:10.2f}{row['p50']:10.2f}{row['p99']:10.2f}{row['max']:10.1f}"

@@ -19,7 +19,9 @@ void MergeProfile(const CallProfile& source, CallProfile& destination) {
 PhaseTimer::PhaseTimer(CallProfile& profile, std::string_view phase) { current_phase = &profile[phase]; }
 
 PhaseTimer::~PhaseTimer() {
-  current_phase->latencies.Record(std::chrono::steady_clock::now() - start_time_);
+  const auto end_time = std::chrono::steady_clock::now();
+  if (current_phase->latencies.count() == 0) current_phase->first_end_time = end_time;
+  current_phase->latencies.Record(end_time - start_time_);
   current_phase = nullptr;
 }
 

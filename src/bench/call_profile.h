@@ -12,6 +12,8 @@ namespace rowan {
 struct PhaseProfile {
   LatencyHistogram latencies;
   std::map<std::string_view, LatencyHistogram> calls;
+  // When the phase first ended in one thread. MergeProfile omits it.
+  std::chrono::steady_clock::time_point first_end_time;
 };
 
 using CallProfile = std::map<std::string_view, PhaseProfile>;

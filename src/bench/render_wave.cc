@@ -64,8 +64,8 @@ class RenderWave {
 
   RenderReport Run(CpuMeter& cpu_meter) {
     cpu_meter.Restart();
-    const Clock::time_point start_time = Clock::now();
-    deadline_ = start_time + options_.duration;
+    start_time_ = Clock::now();
+    deadline_ = start_time_ + options_.duration;
     {
       const std::jthread cache_writer([this](const std::stop_token& stop) { RunLiveCacheWriter(stop); });
       {
@@ -74,7 +74,7 @@ class RenderWave {
           workers.emplace_back([this, index] { RunWorker(index); });
         }
       }
-      report_.elapsed_time = Clock::now() - start_time;
+      report_.elapsed_time = Clock::now() - start_time_;
       report_.cpu_usage = cpu_meter.GetUsage();
     }
     for (size_t index = 0; index < shots_.host_count(); ++index) failures_.Record(shots_.CheckLog(index));
@@ -191,11 +191,13 @@ class RenderWave {
     if (!failures_.Record(shots_.ConsumeFrame(worker_index, frame_number))) return;
     const std::lock_guard lock(report_mutex_);
     ++report_.task_counts[asset_version];
+    report_.verification_times.Record(Clock::now() - start_time_);
   }
 
   void RecordProfile(const CallProfile& profile) {
     const std::lock_guard lock(report_mutex_);
     MergeProfile(profile, report_.profile);
+    for (const auto& [name, phase] : profile) report_.cold_phase_ends[name].Record(phase.first_end_time - start_time_);
   }
 
   void RecordLatency(LatencyHistogram& histogram, Clock::time_point start_time) {
@@ -209,6 +211,7 @@ class RenderWave {
   const ZipfDistribution textures_;
   std::vector<DistinctBytes> distinct_bytes_;  // By host.
   std::latch start_barrier_;
+  Clock::time_point start_time_;
   Clock::time_point deadline_;
   std::atomic<uint64_t> next_frame_number_ = 0;
   VersionFloor release_floor_;

@@ -24,6 +24,9 @@ struct RenderReport {
   LatencyHistogram task_latencies;
   LatencyHistogram cold_task_latencies;
   LatencyHistogram warm_task_latencies;
+  // Times since the start of the wave: of the end of each phase of each thread's first task, and of each verification.
+  std::map<std::string_view, LatencyHistogram> cold_phase_ends;
+  LatencyHistogram verification_times;
   // The sum over the hosts.
   uint64_t distinct_asset_bytes = 0;
   CallProfile profile;

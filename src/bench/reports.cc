@@ -127,10 +127,15 @@ Json ConvertToJson(const RenderReport& report) {
                {"task_ms", ConvertToMergeableJson(report.task_latencies)},
                {"cold_task_ms", ConvertToMergeableJson(report.cold_task_latencies)},
                {"warm_task_ms", ConvertToMergeableJson(report.warm_task_latencies)},
+               {"cold_phase_end_ms", Json::object()},
+               {"verification_time_ms", ConvertToMergeableJson(report.verification_times)},
                {"profile_ms", ConvertToJson(report.profile)},
                {"cpu_ms_per_task", DivideCpuUsage(report.cpu_usage, task_count, 1e3)},
                {"steal_cores", report.cpu_usage.steal / seconds}};
   for (const auto& [version, count] : report.task_counts) json["tasks_by_version"][std::to_string(version)] = count;
+  for (const auto& [name, times] : report.cold_phase_ends) {
+    json["cold_phase_end_ms"][std::string(name)] = ConvertToMergeableJson(times);
+  }
   json.update(ConvertToJson(report.failures));
   return json;
 }

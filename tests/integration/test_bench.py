@@ -51,10 +51,11 @@ def test_hosts_share_one_wave(create_cluster, fuse):
         return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
 
     subprocess.run([FARM_SCRIPT, "init", root / "farm", "--meta", *servers, "--stores", *servers, "--gateways",
-                    *servers[:2], "--hosts", *hosts, "--set", "cache_size=64M"], check=True)
+                    *servers[:2], servers[0], "--hosts", *hosts, "--set", "cache_size=64M"], check=True)
     for address in servers:
         run_step("serve", address)
     run_step("prepare", hosts[0], f"--assets-options={' '.join(SMALL_ASSETS)}")
+    run_step("mount", hosts[1], "--hosts-per-machine=2", "--no-compositor-mounts")
     options = [f"--start-at={time.time() + 20:.0f}", "--duration=2", "--hosts-per-machine=2", "--shape=light",
                "--render-options=--frame-size 300K --write-size 8K --write-size 1M --log-lines 2 --directory-per host"]
     paths = {address: root / f"{address}.json" for address in [*hosts, servers[0]]}
@@ -68,6 +69,10 @@ def test_hosts_share_one_wave(create_cluster, fuse):
     assert merged["latencies"]["log.write"]["count"] == 2 * task_count
     assert merged["latencies"]["frame.rename"]["count"] == task_count
     assert merged["roles"].keys() == {"hosts", "meta+stores+gateways+sites"}
+    last_end_times = [row["hosts"][-1] for phase, row in merged["cold_wave"]["phases"].items() if phase != "mount"]
+    assert last_end_times == sorted(set(last_end_times))
+    assert round(5 * sum(merged["cold_wave"]["task_rates"])) == task_count
+    assert str(root) not in Path("/proc/mounts").read_text()
 
 
 def test_local_farm_survives_a_killed_site(fuse, tmp_path):

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import tempfile
 from abc import ABC, abstractmethod
+from collections import defaultdict
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -20,7 +21,8 @@ ASSETS_TIMEOUT = 3600
 
 @dataclass
 class Layout:
-    """The machines' addresses. MooseFS has a chunkserver on the machine of every store, gateway and site."""
+    """The machines' addresses. One that a role repeats runs as many of its nodes. MooseFS has a chunkserver on the
+    machine of every store, gateway and site."""
 
     meta: list[str]
     stores: list[str]
@@ -38,16 +40,21 @@ class Layout:
         """Also creates Rowan's configurations and certificates. Each of `settings` is KEY=VALUE."""
         directory.mkdir(parents=True)
         (directory / "layout.json").write_text(json.dumps(asdict(self)))
-        nodes = [f'{{ name = "{role}-{index}", role = "{role}", address = "{address}:{port}" }},'
-                 for port, (role, addresses) in enumerate(self.get_node_addresses().items(), first_port)
-                 for index, address in enumerate(addresses)]
+        nodes = []
+        next_ports: defaultdict[str, int] = defaultdict(lambda: first_port)
+        for name, role, address in self.list_nodes():
+            nodes.append(f'{{ name = "{name}", role = "{role}", address = "{address}:{next_ports[address]}" }},')
+            next_ports[address] += 1
         assignments = [f"{key} = {value if value.isdigit() or value in ('true', 'false') else json.dumps(value)}"
                        for key, _, value in (setting.partition("=") for setting in settings)]
         (directory / "topology.toml").write_text("\n".join(["nodes = [", *nodes, "]", "[settings]", *assignments, ""]))
         run_command(self.program, "cluster", "init", directory / "topology.toml", directory / "cluster")
 
-    def get_node_addresses(self) -> dict[str, list[str]]:
-        return {"meta": self.meta, "store": self.stores, "gateway": self.gateways, "site": self.sites}
+    def list_nodes(self) -> list[tuple[str, str, str]]:
+        """Returns the name, role and machine address of each of Rowan's nodes."""
+        addresses_by_role = {"meta": self.meta, "store": self.stores, "gateway": self.gateways, "site": self.sites}
+        return [(f"{role}-{index}", role, address) for role, addresses in addresses_by_role.items()
+                for index, address in enumerate(addresses)]
 
     def list_roles(self, address: str) -> list[str]:
         return [role for role in ("meta", "stores", "gateways", "sites", "hosts") if address in getattr(self, role)]
@@ -57,7 +64,7 @@ class Layout:
 class HostMounts:
     assets: Path
     shots: Path
-    compositor: Path
+    compositor: Path | None
 
 
 def run_command(*command: str | Path) -> None:
@@ -78,6 +85,7 @@ class Machine(ABC):
         self.address = address
         self.state_directory = state_directory
         self.cleanup = cleanup
+        self.mount_points: list[Path] = []
         if not self.layout.list_roles(address):
             raise ValueError(f"address {address!r} is not in {directory / 'layout.json'}")
         state_directory.mkdir(parents=True, exist_ok=True)
@@ -95,8 +103,16 @@ class Machine(ABC):
         """Makes the version of `get_asset_version` current."""
 
     @abstractmethod
-    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
-        """Starts the clients of one render host, with empty caches."""
+    def mount_assets(self, options: list[str]) -> Path:
+        """Starts a client with empty caches, and returns its directory of the current assets."""
+
+    @abstractmethod
+    def mount_shots(self, options: list[str]) -> Path:
+        """Starts a client with empty caches, and returns its directory of the shot volume."""
+
+    def mount_host(self, shot_options: list[str], asset_options: list[str], has_compositor: bool) -> HostMounts:
+        return HostMounts(self.mount_assets(asset_options), self.mount_shots(shot_options),
+                          self.mount_shots(shot_options) if has_compositor else None)
 
     def get_asset_version(self) -> int:
         """Returns the newest version that this machine has written, or 0."""
@@ -117,11 +133,15 @@ class Machine(ABC):
         mount_point = Path(tempfile.mkdtemp(prefix="client-", dir=self.state_directory), "mount")
         mount_point.mkdir()
         mount_point.parent.chmod(0o755)
+        self.unmount_at_cleanup(mount_point)
+        return mount_point
+
+    def unmount_at_cleanup(self, mount_point: Path) -> None:
+        self.mount_points.append(mount_point)
         self.cleanup.callback(shutil.rmtree, mount_point.with_name("state") / "cache", ignore_errors=True)
         unmount_command = ["umount", "-l"] if os.geteuid() == 0 else ["fusermount3", "-uz"]
         # It fails if the mount has, and must not hide that error.
         self.cleanup.callback(lambda: subprocess.run([*unmount_command, mount_point]))
-        return mount_point
 
 
 class RowanMachine(Machine):
@@ -129,9 +149,8 @@ class RowanMachine(Machine):
         return [self.layout.program, "--config", self.directory / "cluster/admin.toml", *arguments]
 
     def start_servers(self) -> None:
-        for role, addresses in self.layout.get_node_addresses().items():
-            if self.address in addresses:
-                name = f"{role}-{addresses.index(self.address)}"
+        for name, _, address in self.layout.list_nodes():
+            if address == self.address:
                 if not (self.state_directory / name).exists():
                     shutil.copytree(self.directory / "cluster/nodes" / name, self.state_directory / name)
                 self.start_server(name, self.layout.program, "serve", self.state_directory / name / "node.toml")
@@ -152,9 +171,11 @@ class RowanMachine(Machine):
     def publish_assets(self) -> None:
         run_command(*self.get_command("release", "publish", "assets"))
 
-    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
-        return HostMounts(self.mount("release", "mount", *asset_options, "assets") / "current/assets",
-                          self.mount("mount", *shot_options, "shots"), self.mount("mount", *shot_options, "shots"))
+    def mount_assets(self, options: list[str]) -> Path:
+        return self.mount("release", "mount", *options, "assets") / "current/assets"
+
+    def mount_shots(self, options: list[str]) -> Path:
+        return self.mount("mount", *options, "shots")
 
 
 class MooseFsMachine(Machine):
@@ -187,11 +208,13 @@ class MooseFsMachine(Machine):
     def publish_assets(self) -> None:
         publish_release(self.get_root(), self.get_asset_version())
 
-    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
-        return HostMounts(self.mount(*asset_options) / "current", self.mount(*shot_options) / "shots",
-                          self.mount(*shot_options) / "shots")
+    def mount_assets(self, options: list[str]) -> Path:
+        return self.mount(*options) / "current"
+
+    def mount_shots(self, options: list[str]) -> Path:
+        return self.mount(*options) / "shots"
 
 
 class CachedMooseFsMachine(MooseFsMachine):
-    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
-        return super().mount_host(shot_options, [*moosefs.LONG_CACHE_OPTIONS, *asset_options])
+    def mount_assets(self, options: list[str]) -> Path:
+        return super().mount_assets([*moosefs.LONG_CACHE_OPTIONS, *options])
