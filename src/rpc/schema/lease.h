@@ -6,9 +6,11 @@
 // gateway, a site or a deposed leader can never make a read stale.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "rpc/method.h"
+#include "rpc/schema/file_types.h"
 
 namespace rowan {
 
@@ -34,7 +36,7 @@ struct LeaseKeys {
 // With no holder it is an offer: the answer could be leased, so renewals are worth their cost.
 struct LeaseGrant {
   LeaseHolderId holder;
-  // How many revocations the holder had been sent. It accepts the grant only if it has received exactly as many.
+  // How many revocations the holder had been sent. It refuses the grant if a later one has one of `keys`.
   uint64_t revocation_count = 0;
   LeaseKeys keys;
   // The number of the holder's last LeaseReturn. It refuses a grant that precedes a return of the same key.
@@ -65,6 +67,12 @@ enum class LeaseSyncKind : uint8_t {
   kClose,        // As kAcknowledge, for every key and for good.
 };
 
+// A shared watch that only `session` still uses, so that the changes of that session need no notice.
+struct SoleWatcher {
+  LeaseKey key;
+  SessionId session;
+};
+
 struct LeaseSync {
   LeaseSyncKind kind = LeaseSyncKind::kRenew;
   LeaseHolderId holder;
@@ -75,13 +83,34 @@ struct LeaseSync {
   // Of kAcknowledge: the revocations with these numbers are complete too, although an earlier one is not.
   uint64_t first_early_number = 0;
   uint64_t last_early_number = 0;
+  // The following fields need LeaseUpdate::accepts_acknowledging_polls. With them, a kWatch also acknowledges.
+  uint64_t completed_count = 0;         // The revocations up to this number are complete.
+  std::vector<uint64_t> early_numbers;  // So are these.
+  LeaseReturn lease_return;
+  std::vector<SoleWatcher> sole_watchers;  // Part of `lease_return`, and ignored together with it.
+};
+
+// Takes the place of the revocation of a shared watch (WatchInodeQuery), which stays held. It is numbered and
+// acknowledged as that revocation would be. A holder that no longer needs the watch returns it with the
+// acknowledgement.
+struct WatchNotice {
+  uint64_t number = 0;
+  SessionId session;  // The one whose change it is, if it is only one. That session gets no notice.
+  Version version;    // Of the volume, as of `attributes`.
+  // Absent if nothing has changed: the leader only needs to know whether the watch is still in use.
+  std::optional<Attributes> attributes;
 };
 
 struct LeaseUpdate {
   LeaseHolderId holder;
   uint64_t revocation_count = 0;
   // The last of those revocations, at least from LeaseSync::received_count on.
+  // If they are too many, it is empty, and stands for kAllLeaseKeys.
   std::vector<LeaseKey> revoked_keys;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  std::vector<WatchNotice> notices;  // Ordered by number.
+  bool accepts_acknowledging_polls = false;
 };
 
 // From a gateway to a shard's leader.

@@ -231,6 +231,11 @@ struct WatchInodeQuery {
   SessionId session;
   bool includes_content = false;  // Otherwise writes do not revoke the watch.
 
+  static constexpr size_t kBaseFieldCount = 3;
+  // Asks for a *shared* watch: all sessions use one key, and a change sends a WatchNotice instead of a revocation. If a
+  // server of release 0.4 drops this field, the grant has the session's own key.
+  bool is_shared = false;
+
   QueryProperties GetProperties() const {
     return {inode, RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kMerged, 1};
   }
