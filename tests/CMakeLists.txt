@@ -71,3 +71,7 @@ add_dependencies(tests caller_benchmark)
 add_executable(store_link_benchmark benchmark/store_link_benchmark.cc)
 target_link_libraries(store_link_benchmark PRIVATE rowan_bench rowan_node)
 add_dependencies(tests store_link_benchmark)
+
+add_executable(leader_benchmark benchmark/leader_benchmark.cc)
+target_link_libraries(leader_benchmark PRIVATE rowan_bench rowan_node)
+add_dependencies(tests leader_benchmark)
