@@ -8,6 +8,7 @@
 #include "cluster/load_meter.h"
 #include "cluster/node_checker.h"
 #include "cluster/record_saver.h"
+#include "cluster/site_neighbors.h"
 #include "cluster/topology_change.h"
 #include "cluster/volume_directory.h"
 #include "cluster/witness_service.h"
@@ -117,7 +118,8 @@ struct ClusterView::State : ReplicatedState {
 
   std::function<void(NodeReport&)> fill_report;
   std::function<Task<>(bool is_check)> refresh_report = [](bool /*is_check*/) -> Task<> { co_return; };
-  std::unique_ptr<NodeChecker> checker;  // From Start on.
+  std::unique_ptr<NodeChecker> checker;           // From Start on.
+  std::unique_ptr<SiteNeighbors> site_neighbors;  // Of a site, from Start on.
   Address http_address;
   LoadMeter load_meter{runtime};
   bool is_heartbeat_requested = false;
@@ -187,6 +189,7 @@ void ClusterView::State::RegisterHandlers() {
 // Includes nodes that are not live: a client keeps the list, and finds out for itself.
 ServerList ClusterView::State::ListServers(const ListServersRequest& request) const {
   ServerList servers{.feature_version = topology.feature_version};
+  if (request.is_probe) return servers;
   for (const auto& [id, node] : topology.nodes) {
     if (node.state != NodeState::kActive) continue;
     if (node.kind == NodeKind::kGateway) servers.gateways.push_back({node.name, node.address});
@@ -516,6 +519,10 @@ Task<Status> ClusterView::Start() {
   state_->RegisterHandlers();
   state_->checker =
       std::make_unique<NodeChecker>(NodeContext{state_->runtime, state_->rpc_client, state_->rpc_server, *this});
+  if (self().kind == NodeKind::kSite) {
+    state_->site_neighbors =
+        std::make_unique<SiteNeighbors>(NodeContext{state_->runtime, state_->rpc_client, state_->rpc_server, *this});
+  }
   state_->tasks.Spawn(state_->RunHeartbeats());
   if (state_->self.kind == NodeKind::kGateway) state_->tasks.Spawn(state_->RunVolumeListings());
   co_return Status();

@@ -1,5 +1,9 @@
 #include "cluster/node_checker.h"
 
+#include <algorithm>
+#include <map>
+
+#include "cluster/link_sample.h"
 #include "cluster/slow_nodes.h"
 #include "rpc/packet_loss.h"
 #include "rpc/schema/move_space.h"
@@ -15,8 +19,17 @@ constexpr Duration kDiskCheckInterval = 10s;
 constexpr Duration kStallThreshold = 1500ms;
 // The test for packet loss takes 100 probes, so it runs only for a link that has stalled within this time.
 constexpr Duration kMaxStallAge = 1min;
+// For each check. Overload stalls all links at once, and the check must not add to it.
+constexpr size_t kMaxLossTestCount = 1;
+constexpr size_t kMaxSuspectedLinkCount = 8;
+constexpr size_t kMaxTimedProbeCount = 56;
 // The probe overwrites its file, which succeeds on a full disk.
 constexpr uint64_t kMinAvailableBytes = 64 * kKiB;
+
+bool HasLatelyStalled(const RpcClient& rpc_client, const Address& address) {
+  const TimePoint stall_time = rpc_client.GetLastStallTime(address);
+  return stall_time != TimePoint() && rpc_client.runtime().Now() <= stall_time + kMaxStallAge;
+}
 
 Task<Status> ProbeDisk(Disk& disk) {
   ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk.GetSpace());
@@ -69,11 +82,8 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
   TaskGroup probes;
   probes.Spawn(RefreshDiskProblem());
   probes.Spawn(context_.cluster.RefreshReport(/*is_check=*/true));
-  const auto serves_clients = [](NodeKind kind) { return kind == NodeKind::kGateway || kind == NodeKind::kSite; };
-  for (const auto& [id, node] : context_.cluster.topology().nodes) {
-    if (!serves_clients(context_.cluster.self().kind) || serves_clients(node.kind)) continue;
-    if (node.is_live && node.state != NodeState::kRemoved) probes.Spawn(ProbeLink(node, check));
-  }
+  const NodeKind kind = context_.cluster.self().kind;
+  if (kind == NodeKind::kGateway || kind == NodeKind::kSite) probes.Spawn(ProbeLinks(check));
   co_await probes.Join();
   check.report = context_.cluster.CreateReport();
   // Without a topology, a store cannot tell what it lacks.
@@ -83,8 +93,42 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
   co_return check;
 }
 
+std::vector<NodeId> NodeChecker::ListSuspectedLinks() const {
+  const Topology& topology = context_.cluster.topology();
+  const auto get_stall_time = [&](NodeId id) {
+    return context_.rpc_client.GetLastStallTime(topology.nodes.at(id).address);
+  };
+  std::vector<NodeId> targets = ListLinkTargets(topology);
+  std::erase_if(targets, [&](NodeId id) {
+    const Address& address = topology.nodes.at(id).address;
+    const bool is_still_stalled = get_stall_time(id) > context_.rpc_client.GetLastReceiveTime(address);
+    return !unreachable_nodes_.contains(id) && !is_still_stalled && !HasLatelyStalled(context_.rpc_client, address);
+  });
+  std::ranges::sort(targets, std::greater(), get_stall_time);
+  return targets;
+}
+
+Task<> NodeChecker::ProbeLinks(NodeCheck& check) {
+  const Topology& topology = context_.cluster.topology();
+  // The value says whether the link may be tested for packet loss.
+  std::map<NodeId, bool> targets;
+  for (const NodeId id : ListSuspectedLinks()) {
+    if (targets.size() < kMaxSuspectedLinkCount) targets.emplace(id, targets.size() < kMaxLossTestCount);
+  }
+  for (const NodeId id : SampleLinkTargets(topology, context_.cluster.self(), check_count_++))
+    targets.emplace(id, false);
+  TaskGroup probes;
+  for (const auto& [id, tests_loss] : targets) {
+    // The diagnosis takes medians, so many links need few probes each.
+    const size_t max_probe_count = std::clamp<size_t>(kMaxTimedProbeCount / targets.size(), 1, 8);
+    probes.Spawn(ProbeLink(topology.nodes.at(id), max_probe_count, tests_loss, check));
+  }
+  co_await probes.Join();
+  unreachable_nodes_ = check.unreachable_nodes;
+}
+
 // One failure proves nothing: calls fail at once for a moment after a node has restarted.
-Task<> NodeChecker::ProbeLink(NodeInfo node, NodeCheck& check) {
+Task<> NodeChecker::ProbeLink(NodeInfo node, size_t max_probe_count, bool tests_loss, NodeCheck& check) {
   constexpr int kAttemptCount = 2;
   constexpr Duration kRetryDelay = 200ms;
   Runtime& runtime = context_.runtime;
@@ -94,9 +138,14 @@ Task<> NodeChecker::ProbeLink(NodeInfo node, NodeCheck& check) {
     std::ignore = co_await context_.rpc_client.Call(node.address, ProbeRequest{},
                                                     (kNodeCheckDuration - kRetryDelay) / kAttemptCount);
     if (context_.rpc_client.GetLastReceiveTime(node.address) < start_time) continue;
-    const Duration time = co_await MeasureShortestRoundTrip(node.address, start_time + kNodeCheckDuration);
+    const Duration time =
+        co_await MeasureShortestRoundTrip(node.address, max_probe_count, start_time + kNodeCheckDuration);
     if (time < kNodeCheckDuration) check.round_trip_times[node.id] = time;
-    if (co_await HasPacketLoss(node.address, start_time + kNodeCheckDuration)) check.lossy_nodes.insert(node.id);
+    // A queue at either end explains a stall, and the test would add to it.
+    const bool has_queue = time > 2 * context_.rpc_client.GetRoundTripTime(node.address) + kToleratedRoundTripTime / 4;
+    if (tests_loss && !has_queue && co_await HasPacketLoss(node.address, start_time + kNodeCheckDuration)) {
+      check.lossy_nodes.insert(node.id);
+    }
     co_return;
   }
   check.unreachable_nodes.insert(node.id);
@@ -104,17 +153,15 @@ Task<> NodeChecker::ProbeLink(NodeInfo node, NodeCheck& check) {
 
 Task<bool> NodeChecker::HasPacketLoss(Address address, TimePoint deadline) {
   const TimePoint now = context_.runtime.Now();
-  const TimePoint stall_time = context_.rpc_client.GetLastStallTime(address);
-  if (stall_time == TimePoint() || now > stall_time + kMaxStallAge || now >= deadline) co_return false;
+  if (!HasLatelyStalled(context_.rpc_client, address) || now >= deadline) co_return false;
   const Result<size_t> lost_count = co_await CountLostProbes(
       context_.rpc_client, std::move(address), context_.rpc_client.EncodeRequest(ProbeRequest{}), deadline - now);
   co_return lost_count.ok() && *lost_count >= kMinLostProbeCount;
 }
 
-Task<Duration> NodeChecker::MeasureShortestRoundTrip(Address address, TimePoint deadline) {
-  constexpr int kMaxProbeCount = 8;
+Task<Duration> NodeChecker::MeasureShortestRoundTrip(Address address, size_t max_probe_count, TimePoint deadline) {
   Duration shortest_time = kNodeCheckDuration;
-  for (int count = 0; count < kMaxProbeCount && shortest_time > kToleratedRoundTripTime / 4; ++count) {
+  for (size_t count = 0; count < max_probe_count && shortest_time > kToleratedRoundTripTime / 4; ++count) {
     const Result<Duration> time =
         co_await MeasureRoundTripTime(context_.rpc_client, address, deadline - context_.runtime.Now());
     if (!time.ok()) break;

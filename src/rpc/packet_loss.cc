@@ -15,7 +15,7 @@ constexpr size_t kLosslessSeriesLength = 100;
 }  // namespace
 
 Task<Result<size_t>> CountLostProbes(RpcClient& rpc_client, Address address, EncodedRequest probe,
-                                     Duration max_duration) {
+                                     Duration max_duration, std::function<void()> on_first_loss) {
   Runtime& runtime = rpc_client.runtime();
   // Other traffic on the connection would make TCP repeat a lost packet at once.
   RpcClient prober(runtime, rpc_client.options());
@@ -32,7 +32,7 @@ Task<Result<size_t>> CountLostProbes(RpcClient& rpc_client, Address address, Enc
     if (!response.ok() && (!has_expired || series_length + lost_count == 0)) co_return response.status();
     ++series_length;
     if (consecutive_slow_count == 0 && time >= kMinRetransmissionDelay) {
-      ++lost_count;
+      if (++lost_count == 1 && on_first_loss) on_first_loss();
       series_length = 0;
       rpc_client.RecordStall(address);
     }
@@ -56,8 +56,8 @@ Task<bool> LosesMorePackets(RpcClient& rpc_client, Address address, Address refe
     }
   };
   TaskGroup reference_test;
-  reference_test.Spawn(test_reference());
-  const Result<size_t> lost_count = co_await CountLostProbes(rpc_client, std::move(address), probe);
+  const Result<size_t> lost_count = co_await CountLostProbes(
+      rpc_client, std::move(address), probe, kMaxLossTestDuration, [&] { reference_test.Spawn(test_reference()); });
   if (!lost_count.ok() || *lost_count < kMinLostProbeCount) co_return false;
   co_await reference_test.Join();
   co_return lossless_series_count == kReferenceSeriesCount;

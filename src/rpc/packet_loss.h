@@ -2,6 +2,8 @@
 // on an otherwise idle connection, each lost packet costs TCP's retransmission timeout of at least 200 ms.
 #pragma once
 
+#include <functional>
+
 #include "rpc/rpc_client.h"
 
 namespace rowan {
@@ -13,9 +15,11 @@ inline constexpr Duration kMaxLossTestDuration = 2500ms;
 // it is late and the one before it was fast. Ends at kMinLostProbeCount, after a
 // long series without a loss, or after `max_duration`. Fails if the server refuses a probe, or is slow throughout.
 Task<Result<size_t>> CountLostProbes(RpcClient& rpc_client, Address address, EncodedRequest probe,
-                                     Duration max_duration = kMaxLossTestDuration);
+                                     Duration max_duration = kMaxLossTestDuration,
+                                     std::function<void()> on_first_loss = nullptr);
 
 // Whether the path to `address` loses packets and that to `reference_address` none, which rules out this host's link.
+// The reference is probed only once `address` has lost a probe.
 Task<bool> LosesMorePackets(RpcClient& rpc_client, Address address, Address reference_address, EncodedRequest probe);
 
 }  // namespace rowan

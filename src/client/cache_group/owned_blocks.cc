@@ -39,7 +39,7 @@ void OwnedBlocks::SetMembership(const Membership& membership) {
   blocks_.Clear();
   fetch_resume_time_ = TimePoint::min();
   // Opens the link, so that no read waits for the handshake.
-  rpc_client_.Send(site_, ListServersRequest{});
+  rpc_client_.Send(site_, ListServersRequest{.is_probe = true});
 }
 
 Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request) {

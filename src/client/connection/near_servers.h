@@ -15,4 +15,9 @@ namespace rowan {
 Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers,
                                            Duration* shortest_round_trip = nullptr);
 
+// Returns some or all of the nearest `sites`, in their given order, but those that have answered first. It probes
+// kInitialSiteProbeCount of them, and more only while it knows fewer local ones. It skips the neighbors of a
+// probed site.
+Task<std::vector<Address>> FindNearSites(RpcClient& rpc_client, std::vector<Endpoint> sites);
+
 }  // namespace rowan

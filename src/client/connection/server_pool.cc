@@ -45,6 +45,8 @@ constexpr Duration kMinHealthyDuration = 10s;
 // A server that runs in bursts is running when its reply arrives, so a probe follows after a random delay.
 constexpr Duration kMinSlownessProbeDelay = 50ms;
 constexpr Duration kSlownessProbeInterval = 500ms;
+// One stall is more likely a pause of the server, which all of its hosts see, than packet loss.
+constexpr Duration kMaxRepeatedStallInterval = 10s;
 constexpr Duration kMinSuspectedSilence = 2 * RpcClientOptions::kPingInterval;
 
 struct RetainedServers {
@@ -195,7 +197,7 @@ bool ServerPool::InheritServers() {
 
 // `servers_` is in random order, so the hosts of one location spread over its sites.
 Task<> ServerPool::ChooseNearSites() {
-  near_addresses_ = co_await FindNearServers(rpc_client_, servers_);
+  near_addresses_ = co_await FindNearSites(rpc_client_, servers_);
   if (!near_addresses_.empty()) preferred_address_ = near_addresses_.front();
   near_addresses_.resize(options_.allows_failover ? std::min(near_addresses_.size(), kMaxNearSiteCount) : 0);
   MoveNearServersFirst();
@@ -284,10 +286,18 @@ void ServerPool::SuspectServer(const Address& address) {
   suspected_address_ = address;
   if (slowness_check_.size() == 0) slowness_check_.Spawn(CheckSuspectedServers());
   // A congested link loses packets to every server.
-  if (loss_test_.size() == 0 && address == current_address_ && !rpc_client_.IsCongested() &&
-      rpc_client_.GetLastStallTime(address) > last_loss_test_time_) {
+  if (loss_test_.size() == 0 && address == current_address_ && !rpc_client_.IsCongested() && DetectRepeatedStall()) {
     loss_test_.Spawn(LeaveServerIfLosingPackets(address));
   }
+}
+
+bool ServerPool::DetectRepeatedStall() {
+  const TimePoint stall_time = rpc_client_.GetLastStallTime(current_address_);
+  const bool is_same_server = std::exchange(stalled_address_, current_address_) == current_address_;
+  // Each link records a pause separately, and a longer pause than the silence timeout causes a failover.
+  if (is_same_server && stall_time < last_stall_time_ + Attempts::kSilenceTimeout) return false;
+  const TimePoint previous_time = std::exchange(last_stall_time_, stall_time);
+  return is_same_server && previous_time != TimePoint() && stall_time < previous_time + kMaxRepeatedStallInterval;
 }
 
 Task<> ServerPool::CheckSuspectedServers() {
@@ -447,7 +457,7 @@ Task<> ServerPool::FindResponsiveServer(std::vector<Address> candidates) {
 
 Task<> ServerPool::ProbeServer(Address address, Duration delay, Future<Address> first_responsive) {
   co_await runtime().Sleep(delay);
-  if ((co_await rpc_client_.Call(address, ListServersRequest{}, kListTimeout)).ok()) first_responsive.Set(address);
+  if (co_await MeasureResponseTime(rpc_client_, address) < kProbeTimeout) first_responsive.Set(address);
 }
 
 }  // namespace rowan

@@ -150,6 +150,8 @@ class ServerPool {
   Task<> WatchFeatureVersion();
   TransferWindow& GetUserWindow(std::map<uint32_t, TransferWindow>& windows);
   void SuspectServer(const Address& address);
+  // Counts the current server's latest stall, and returns whether it is new and follows a recent one.
+  bool DetectRepeatedStall();
   Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
   Task<> LeaveSiteIfSilent(Address address);
@@ -188,6 +190,9 @@ class ServerPool {
   // When a read, query or mutation last ended without a retryable error.
   TimePoint last_completion_time_ = TimePoint::min();
   Backoff comparison_backoff_{runtime(), 1s, 16s};
+  // The latest stall that has been counted, and its server.
+  TimePoint last_stall_time_;
+  Address stalled_address_;
   TimePoint last_loss_test_time_;
   Backoff loss_test_backoff_{runtime(), 1s, 16s};
   RetryBudget retry_budget_{runtime()};

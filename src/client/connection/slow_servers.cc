@@ -72,7 +72,7 @@ Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Durat
   Runtime& runtime = rpc_client.runtime();
   if (delay > Duration::zero()) co_await runtime.Sleep(delay);
   const TimePoint start_time = runtime.Now();
-  const bool has_answered = (co_await rpc_client.Call(address, ListServersRequest{}, timeout)).ok();
+  const bool has_answered = (co_await rpc_client.Call(address, ListServersRequest{.is_probe = true}, timeout)).ok();
   co_return has_answered ? runtime.Now() - start_time : timeout;
 }
 
@@ -93,7 +93,7 @@ Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address refer
 
 Task<bool> HasPacketLoss(RpcClient& rpc_client, Address address, Address reference_address) {
   return LosesMorePackets(rpc_client, std::move(address), std::move(reference_address),
-                          rpc_client.EncodeRequest(ListServersRequest{}));
+                          rpc_client.EncodeRequest(ListServersRequest{.is_probe = true}));
 }
 
 }  // namespace rowan

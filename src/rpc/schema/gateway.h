@@ -34,6 +34,8 @@ struct ListServersRequest {
   static constexpr size_t kBaseFieldCount = 0;
   // How many of Topology::revoked_certificate_serials the caller has. If it is set, the response has the others.
   std::optional<uint64_t> known_revocation_count;
+  // The caller only measures whether and how soon the server answers, so the response lists nothing.
+  bool is_probe = false;
 };
 
 struct FindVolumeRequest {
