@@ -185,6 +185,7 @@ void RegisterDelegationHandlers(NodeContext context) {
   RegisterHandler<SetSnapshotDeletedRequest>(context);
   RegisterHandler<PublishReleaseRequest>(context);
   RegisterHandler<RollBackReleaseRequest>(context);
+  RegisterHandler<ActivateCandidateRequest>(context);
   RegisterHandler<CancelPublishRequest>(context);
   RegisterHandler<GetPublishStatusRequest>(context);
   RegisterHandler<ListChannelsRequest>(context);

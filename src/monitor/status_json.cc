@@ -84,7 +84,8 @@ std::string_view GetStateName(const NodeStatus& node) {
 std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview) {
   if (overview.release.number == channel.current) return "current";
   if (overview.state == ReleaseState::kStaging) return "staging";
-  return overview.state == ReleaseState::kRetiring ? "retiring" : "active";
+  if (overview.state == ReleaseState::kRetiring) return "retiring";
+  return overview.is_candidate ? "candidate" : "active";
 }
 
 std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids) {

@@ -89,6 +89,18 @@ def test_publisher_controls_one_channel_and_exposes_only_what_it_may_read(cluste
     assert_refused(run_pipeline, {"release publish nightly": "no publish grant"})
 
 
+def test_publisher_activates_only_candidates_that_it_may_read(cluster, run_pipeline):
+    add_grant(cluster, "--volume", "assets")
+    add_grant(cluster, "--channel", "assets", "--publish")
+    assert run_pipeline("release", "publish", "assets", "--candidate")["candidate"]
+    run_pipeline("release", "activate", "assets", "1")
+    for channel in ("assets", "secret"):
+        cluster.run("release", "publish", channel, "assets", "secret", "--candidate")
+    assert_refused(run_pipeline, {"release activate assets 2": 'to publish volume "secret"',
+                                  "release activate secret 1": "no publish grant"})
+    assert run_pipeline("release", "publish", "assets")["volumes"] == ["assets"]
+
+
 def test_snapshot_grant_covers_one_volume_and_only_own_snapshots(cluster, run_pipeline):
     add_grant(cluster, "--volume", "assets", "--snapshot")
     add_grant(cluster, "--volume", "secret", "--write")

@@ -9,13 +9,13 @@ namespace {
 std::set<std::string> ListChannelVolumes(const CatalogState& state, const std::string& channel_name) {
   std::set<std::string> names;
   for (auto entry = state.pending_publishes.rbegin(); entry != state.pending_publishes.rend(); ++entry) {
-    if (entry->second.channel != channel_name) continue;
+    if (entry->second.channel != channel_name || entry->second.is_candidate) continue;
     for (const SnapshotSource& source : entry->second.sources) names.insert(source.volume.name);
     return names;
   }
   const auto channel = state.channels.find(channel_name);
   if (channel == state.channels.end() || channel->second.releases.empty()) return names;
-  const Release& release = channel->second.releases.rbegin()->second.release;
+  const Release& release = *channel->second.FindLatestRelease();
   if (release.number <= channel->second.last_deleted_number) return names;
   for (const ReleasedVolume& volume : release.volumes) names.insert(volume.name);
   return names;
@@ -77,7 +77,8 @@ Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request
   }
   const ChannelRecord& channel = found->second;
   const ReleaseNumber original = FindOriginalRelease(channel, channel.GetCurrentNumber());
-  const auto next = channel.releases.lower_bound(original);
+  auto next = channel.releases.lower_bound(original);
+  while (next != channel.releases.begin() && std::prev(next)->second.is_candidate) --next;
   if (next == channel.releases.begin() || std::prev(next)->first <= channel.last_deleted_number) {
     return MakeError(ErrorCode::kNotFound, "channel {:?} has the content of release {}, and no release before that one",
                      request.channel, original);
@@ -90,7 +91,7 @@ Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request
                      "pass its number",
                      request.channel, original, number);
   }
-  // Only the activation's record proves that the missing numbers belong to cancelled publishes, and were never current.
+  // Only the activation's record proves that the missing numbers were never current.
   if (number + 1 != original && channel.releases.at(original).previous_number != number) {
     return MakeError(
         ErrorCode::kNotFound,

@@ -45,7 +45,10 @@ void RetirementController::Reset() {
   sessions_.clear();
   inherited_channels_.clear();
   for (const auto& [name, channel] : replica_.state().channels) {
-    if (channel.last_activated_number) inherited_channels_.insert(name);
+    const auto is_candidate = [](const auto& entry) { return entry.second.is_candidate; };
+    if (channel.last_activated_number || std::ranges::any_of(channel.releases, is_candidate)) {
+      inherited_channels_.insert(name);
+    }
   }
 }
 

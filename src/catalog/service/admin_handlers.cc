@@ -36,10 +36,15 @@ auto MakeCommand(const RollBackReleaseRequest& request) { return ConvertFields<R
 auto MakeCommand(const SetReleaseHoldRequest& request) { return ConvertFields<SetReleaseHoldCommand>(request); }
 auto MakeCommand(const SetRetentionRequest& request) { return ConvertFields<SetRetentionCommand>(request); }
 auto MakeCommand(const DeleteChannelRequest& request) { return ConvertFields<DeleteChannelCommand>(request); }
+auto MakeCommand(const ActivateCandidateRequest& request) { return ConvertFields<ActivateCandidateCommand>(request); }
 auto MakeCommand(const CancelPublishRequest& request) { return ConvertFields<CancelPublishCommand>(request); }
 auto MakeCommand(const PublishReleaseRequest& request) {
-  return PublishReleaseCommand{request.request_id, request.channel, request.sources, request.unfinished_file_timeout,
-                               request.allows_unfinished_snapshots};
+  return PublishReleaseCommand{request.request_id,
+                               request.channel,
+                               request.sources,
+                               request.unfinished_file_timeout,
+                               request.allows_unfinished_snapshots,
+                               request.is_candidate};
 }
 
 template <typename Request>
@@ -105,9 +110,14 @@ template <typename Request>
 Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Request request) {
   const Semaphore::Permit permit = co_await publish_mutex_.Acquire();
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
-  Status refusal = ResolveRequest(replica_.state(), request);
+  Status refusal;
+  if constexpr (!std::is_same_v<Request, ActivateCandidateRequest>) refusal = ResolveRequest(replica_.state(), request);
   if (refusal.ok() && peer.role == Role::kClient) {
-    refusal = AuthorizeSources(replica_.state(), peer.name, request);
+    if constexpr (std::is_same_v<Request, PublishReleaseRequest>) {
+      refusal = AuthorizeSources(replica_.state(), peer.name, request);
+    } else {
+      refusal = AuthorizeRelease(replica_.state(), peer.name, {request.channel, request.number});
+    }
   }
   if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
   co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
@@ -266,6 +276,7 @@ Result<std::vector<ChannelOverview>> AdminHandlers::AnswerQuery(const ListChanne
     for (const auto& [number, record] : channel.releases) {
       overview.releases.push_back({record.release, record.state, record.publisher, record.rollback_source,
                                    std::vector(record.holds.begin(), record.holds.end())});
+      overview.releases.back().is_candidate = record.is_candidate;
       if (request.includes_sites) overview.releases.back().sites = staging_.GetSiteStatuses({name, number});
     }
     retirement_.AddHostUsage(overview);
@@ -297,8 +308,10 @@ Result<PublishStatus> AdminHandlers::GetPublishStatus(RequestId request_id) cons
   }
   if (!found->second.status.ok()) return PublishStatus{.phase = PublishPhase::kFailed, .error = found->second.status};
   const ReleaseKey& release = found->second.release;
-  const bool is_activated = state.channels.at(release.channel).last_activated_number >= release.number;
-  return PublishStatus{.phase = is_activated ? PublishPhase::kActivated : PublishPhase::kStaging,
+  const auto& releases = state.channels.at(release.channel).releases;
+  const auto record = releases.find(release.number);
+  const bool is_staging = record != releases.end() && record->second.state == ReleaseState::kStaging;
+  return PublishStatus{.phase = is_staging ? PublishPhase::kStaging : PublishPhase::kActivated,
                        .number = release.number,
                        .sites = staging_.GetSiteStatuses(release)};
 }
@@ -363,6 +376,7 @@ void AdminHandlers::RegisterHandlers() {
   });
   server.Register(this, &AdminHandlers::HandlePublish<PublishReleaseRequest>);
   server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
+  server.Register(this, &AdminHandlers::HandlePublish<ActivateCandidateRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleNodeStateChange<DrainNodeRequest, NodeState::kDraining>);
   server.Register(this, &AdminHandlers::HandleNodeStateChange<RemoveNodeRequest, NodeState::kRemoved>);
@@ -375,6 +389,7 @@ void AdminHandlers::RegisterHandlers() {
   };
   register_forwarded.operator()<PublishReleaseRequest, &AdminHandlers::HandlePublish<PublishReleaseRequest>>();
   register_forwarded.operator()<RollBackReleaseRequest, &AdminHandlers::HandlePublish<RollBackReleaseRequest>>();
+  register_forwarded.operator()<ActivateCandidateRequest, &AdminHandlers::HandlePublish<ActivateCandidateRequest>>();
   register_forwarded.operator()<CancelPublishRequest, &AdminHandlers::HandleMutation<CancelPublishRequest>>();
   register_forwarded.operator()<SetReleaseHoldRequest, &AdminHandlers::HandleMutation<SetReleaseHoldRequest>>();
   register_forwarded.operator()<ListChannelsRequest, &AdminHandlers::HandleQuery<ListChannelsRequest>>();

@@ -59,7 +59,8 @@ std::string DescribeRequest(const SetRateLimitRequest& request) {
 }
 
 std::string DescribeRequest(const PublishReleaseRequest& request) {
-  std::string description = fmt::format("publish channel {:?}", request.channel);
+  std::string description =
+      fmt::format("publish {}channel {:?}", request.is_candidate ? "a candidate of " : "", request.channel);
   for (const PublishSource& source : request.sources) {
     description +=
         fmt::format(" {:?}", source.volume_name + (source.snapshot_name.empty() ? "" : "@") + source.snapshot_name);
@@ -79,6 +80,10 @@ std::string DescribeRequest(const SetReleaseHoldRequest& request) {
 
 std::string DescribeRequest(const SetRetentionRequest& request) {
   return fmt::format("retain {} releases of channel {:?}", request.retention_count, request.channel);
+}
+
+std::string DescribeRequest(const ActivateCandidateRequest& request) {
+  return fmt::format("activate release {} of channel {:?}", request.number, request.channel);
 }
 
 std::string DescribeRequest(const CancelPublishRequest& request) {

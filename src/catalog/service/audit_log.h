@@ -25,6 +25,7 @@ std::string DescribeRequest(const RollBackReleaseRequest& request);
 std::string DescribeRequest(const SetReleaseHoldRequest& request);
 std::string DescribeRequest(const SetRetentionRequest& request);
 std::string DescribeRequest(const DeleteChannelRequest& request);
+std::string DescribeRequest(const ActivateCandidateRequest& request);
 std::string DescribeRequest(const CancelPublishRequest& request);
 
 }  // namespace rowan

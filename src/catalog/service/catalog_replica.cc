@@ -15,6 +15,9 @@ LeaseKey GetChangedKey(const CatalogCommand& command) {
   if (const auto* activation = std::get_if<ActivateReleaseCommand>(&command)) {
     return GetChannelKey(activation->release.channel);
   }
+  if (const auto* activation = std::get_if<ActivateCandidateCommand>(&command)) {
+    return GetChannelKey(activation->channel);
+  }
   if (const auto* deletion = std::get_if<DeleteChannelCommand>(&command)) return GetChannelKey(deletion->channel);
   return {};
 }

@@ -26,13 +26,12 @@ Status AuthorizeSources(const CatalogState& state, const std::string& client_nam
   return {};
 }
 
-Status AuthorizeSources(const CatalogState& state, const std::string& client_name,
-                        const RollBackReleaseRequest& request) {
-  const auto channel = state.channels.find(request.channel);
-  if (channel == state.channels.end() || !channel->second.releases.contains(request.number)) {
-    return MakeError(ErrorCode::kNotFound, "channel {:?} has no release {}", request.channel, request.number);
+Status AuthorizeRelease(const CatalogState& state, const std::string& client_name, const ReleaseKey& key) {
+  const auto channel = state.channels.find(key.channel);
+  if (channel == state.channels.end() || !channel->second.releases.contains(key.number)) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no release {}", key.channel, key.number);
   }
-  for (const ReleasedVolume& volume : channel->second.releases.at(request.number).release.volumes) {
+  for (const ReleasedVolume& volume : channel->second.releases.at(key.number).release.volumes) {
     ROWAN_RETURN_IF_ERROR(CheckMayPublishVolume(state.topology.grants, client_name, volume.name));
   }
   return {};

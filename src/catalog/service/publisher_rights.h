@@ -10,7 +10,6 @@ Status CheckMayPublish(const CatalogState& state, const std::string& client_name
 // These check that the client can read all that the release would show. They take the result of ResolveRequest, and
 // leave nothing in it for the state machine to choose.
 Status AuthorizeSources(const CatalogState& state, const std::string& client_name, PublishReleaseRequest& request);
-Status AuthorizeSources(const CatalogState& state, const std::string& client_name,
-                        const RollBackReleaseRequest& request);
+Status AuthorizeRelease(const CatalogState& state, const std::string& client_name, const ReleaseKey& key);
 
 }  // namespace rowan

@@ -115,6 +115,15 @@ struct PublishReleaseCommand {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_snapshots = false;
+  bool is_candidate = false;  // Feature version 5.
+};
+
+// Feature version 5.
+struct ActivateCandidateCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string channel;
+  ReleaseNumber number;
 };
 
 struct RollBackReleaseCommand {
@@ -206,7 +215,7 @@ struct FinishAttemptCommand {
   Term leader_term;  // For ChannelRecord::history. Feature version 4.
 };
 
-// Activates the release and all those before it.
+// Ends the staging of the release. Unless it is a candidate, that activates it and all those before it.
 struct ActivateReleaseCommand {
   using Format = LogEntryFormat;
   ReleaseKey release;
@@ -237,7 +246,8 @@ using CatalogCommand =
                  PublishReleaseCommand, RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand,
                  DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
-                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand>;
+                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
+                 ActivateCandidateCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -300,6 +310,7 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command);
 Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command);
+Status ApplyCommand(ApplyContext& context, const ActivateCandidateCommand& command);
 Status ApplyCommand(ApplyContext& context, const RetireReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command);
 

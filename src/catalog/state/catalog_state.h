@@ -1,7 +1,9 @@
 // Everything that the catalog replicates. These structs are a disk format: append only.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -76,6 +78,7 @@ struct ReleaseRecord {
   // The release that was activated last before this one. Set from feature version 4 on.
   ReleaseNumber previous_number;
   std::map<std::string, std::string> hold_owners;  // Of the `holds` that a client has added. Feature version 5.
+  bool is_candidate = false;                       // Until an ActivateCandidateCommand. Feature version 5.
 };
 
 // Never erased, so that release numbers never repeat (I10).
@@ -92,7 +95,19 @@ struct ChannelRecord {
   // Feature version 4.
   std::map<ReleaseNumber, WallTime> history;  // As in ChannelState.
   Term history_term;                          // Of the leader that has added the last entry.
+  ReleaseNumber last_withdrawn_number;        // `last_number` when candidates were last cancelled. Feature version 5.
 
+  // Whether a candidate with `number` can no longer be activated.
+  bool IsObsolete(ReleaseNumber number) const {
+    return number <= std::max({last_activated_number, last_deleted_number, last_withdrawn_number});
+  }
+  // The release whose volumes a publish has by default. Null if there is none.
+  const Release* FindLatestRelease() const {
+    for (const auto& [number, record] : std::views::reverse(releases)) {
+      if (!record.is_candidate) return &record.release;
+    }
+    return releases.empty() ? nullptr : &releases.rbegin()->second.release;
+  }
   ReleaseNumber GetCurrentNumber() const {
     return last_activated_number > last_deleted_number ? last_activated_number : ReleaseNumber();
   }
@@ -121,6 +136,7 @@ struct PendingPublish {
 
   static constexpr size_t kBaseFieldCount = 7;
   bool allows_unfinished_snapshots = false;
+  bool is_candidate = false;  // Feature version 5.
 };
 
 // The snapshots of one attempt, which are to be deleted.

@@ -40,14 +40,18 @@ bool IsRollbackSource(const CatalogState& state, const std::string& channel_name
   });
 }
 
-// Follows every change of a channel: gives it a new version, and decides which activated releases are retiring.
+// Follows every change of a channel: gives it a new version, and decides which staged releases are retiring.
+// Candidates that can still be activated have a retention count of their own.
 void UpdateChannel(ApplyContext& context, const std::string& name) {
   ChannelRecord& channel = context.state.channels.at(name);
   channel.version = context.index;
   uint32_t newer_count = 0;
+  uint32_t newer_candidate_count = 0;
   for (auto& [number, record] : std::views::reverse(channel.releases)) {
-    if (number > channel.last_activated_number) continue;
-    const bool is_retained = newer_count++ < channel.retention_count && number > channel.last_deleted_number;
+    if (number > channel.last_activated_number && record.state == ReleaseState::kStaging) continue;
+    const bool is_retained = record.is_candidate
+                                 ? !channel.IsObsolete(number) && newer_candidate_count++ < channel.retention_count
+                                 : newer_count++ < channel.retention_count && number > channel.last_deleted_number;
     if (is_retained || !record.holds.empty() || IsRollbackSource(context.state, name, number)) {
       record.state = ReleaseState::kActive;
     } else if (record.state != ReleaseState::kRetiring) {
@@ -104,7 +108,7 @@ std::vector<PublishSource> GetDefaultSources(const CatalogState& state, const st
   const auto channel = state.channels.find(channel_name);
   if (channel == state.channels.end() || channel->second.releases.empty()) return {{.volume_name = channel_name}};
   std::vector<PublishSource> sources;
-  for (const ReleasedVolume& volume : channel->second.releases.rbegin()->second.release.volumes) {
+  for (const ReleasedVolume& volume : channel->second.FindLatestRelease()->volumes) {
     sources.push_back({.volume_name = volume.name});
   }
   return sources;
@@ -139,9 +143,25 @@ void RemoveRelease(ApplyContext& context, const ReleaseKey& key) {
   UpdateChannel(context, key.channel);
 }
 
+// In descending order.
+std::vector<ReleaseNumber> ListStagingReleases(const ChannelRecord& channel) {
+  std::vector<ReleaseNumber> numbers;
+  for (const auto& [number, record] : std::views::reverse(channel.releases)) {
+    if (record.state == ReleaseState::kStaging) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+void MakeCurrent(ApplyContext& context, ReleaseRecord& record) {
+  const Release& release = record.release;
+  const ReleaseNumber previous_number =
+      std::exchange(context.state.channels.at(release.channel).last_activated_number, release.number);
+  if (context.state.topology.HasFeatureVersion(kFeatureVersion4)) record.previous_number = previous_number;
+  record.is_candidate = false;
+}
+
 bool HasUnfinishedPublish(const CatalogState& state, const std::string& name) {
-  const ChannelRecord& channel = state.channels.at(name);
-  return channel.releases.upper_bound(channel.last_activated_number) != channel.releases.end() ||
+  return !ListStagingReleases(state.channels.at(name)).empty() ||
          std::ranges::any_of(state.pending_publishes, [&](const auto& entry) { return entry.second.channel == name; });
 }
 
@@ -179,7 +199,8 @@ Status ApplyCommand(ApplyContext& context, const PublishReleaseCommand& command)
                                   .channel = command.channel,
                                   .sources = *std::move(sources),
                                   .unfinished_file_timeout = command.unfinished_file_timeout,
-                                  .allows_unfinished_snapshots = command.allows_unfinished_snapshots});
+                                  .allows_unfinished_snapshots = command.allows_unfinished_snapshots,
+                                  .is_candidate = command.is_candidate});
 }
 
 Status ApplyCommand(ApplyContext& context, const RollBackReleaseCommand& command) {
@@ -193,6 +214,10 @@ Status ApplyCommand(ApplyContext& context, const RollBackReleaseCommand& command
     number = std::prev(current)->first;
   }
   ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* source, FindRelease(context.state, {command.channel, number}));
+  if (source->is_candidate) {
+    return MakeError(ErrorCode::kInvalidArgument, "release {} of channel {:?} is a candidate that was never activated",
+                     number, command.channel);
+  }
   PendingPublish publish{.request_id = command.request_id, .channel = command.channel, .rollback_source = number};
   for (const ReleasedVolume& volume : source->release.volumes) {
     publish.sources.push_back(
@@ -234,7 +259,8 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) 
   channel.releases[channel.last_number] = {.release = std::move(release),
                                            .attempt = command.attempt,
                                            .publisher = publish.publisher,
-                                           .rollback_source = publish.rollback_source};
+                                           .rollback_source = publish.rollback_source,
+                                           .is_candidate = publish.is_candidate};
   context.RecordOutcome(publish.request_id, {.release = {publish.channel, channel.last_number}});
   UpdateChannel(context, publish.channel);
   return {};
@@ -243,10 +269,30 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) 
 Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, command.release));
   if (record->state != ReleaseState::kStaging) return MakeError(ErrorCode::kConflict);
-  const ReleaseNumber previous_number =
-      std::exchange(context.state.channels.at(command.release.channel).last_activated_number, command.release.number);
-  if (context.state.topology.HasFeatureVersion(kFeatureVersion4)) record->previous_number = previous_number;
+  record->state = ReleaseState::kActive;
+  if (!record->is_candidate) MakeCurrent(context, *record);
   UpdateChannel(context, command.release.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const ActivateCandidateCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {command.channel, command.number}));
+  const ChannelRecord& channel = context.state.channels.at(command.channel);
+  if (command.number == channel.GetCurrentNumber()) return {};
+  const auto make_error = [&](ErrorCode code, std::string_view reason) {
+    return MakeError(code, "cannot activate release {} of channel {:?}: {}", command.number, command.channel, reason);
+  };
+  if (!record->is_candidate) {
+    return make_error(ErrorCode::kInvalidArgument, "it is not a candidate; see `rowan release rollback`");
+  }
+  for (const auto& [number, other] : std::views::reverse(channel.releases)) {
+    if (number < command.number || other.is_candidate) continue;
+    return make_error(ErrorCode::kConflict, fmt::format("release {} has been published since", number));
+  }
+  if (channel.IsObsolete(command.number)) return make_error(ErrorCode::kConflict, "it has been withdrawn");
+  if (record->state == ReleaseState::kStaging) return make_error(ErrorCode::kBusy, "the sites are still staging it");
+  MakeCurrent(context, *record);
+  UpdateChannel(context, command.channel);
   return {};
 }
 
@@ -308,9 +354,16 @@ Status ApplyCommand(ApplyContext& context, const SetRetentionCommand& command) {
 }
 
 Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command) {
-  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, command.channel));
-  if (!HasUnfinishedPublish(context.state, command.channel)) {
-    return MakeError(ErrorCode::kNotFound, "channel {:?} has no unfinished publish", command.channel);
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, command.channel));
+  const bool has_candidate = std::ranges::any_of(channel->releases, [&](const auto& entry) {
+    return entry.second.is_candidate && !channel->IsObsolete(entry.first);
+  });
+  if (!has_candidate && !HasUnfinishedPublish(context.state, command.channel)) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no unfinished publish and no candidate", command.channel);
+  }
+  if (has_candidate) {
+    channel->last_withdrawn_number = channel->last_number;
+    UpdateChannel(context, command.channel);
   }
   const Status error = MakeError(ErrorCode::kConflict, "{:?} cancelled the publish of channel {:?}",
                                  context.entry.caller_name, command.channel);
@@ -319,8 +372,8 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command) 
       std::ignore = ApplyCommand(context, AbandonAttemptCommand{publish.attempt, error});
     }
   }
-  while (HasUnfinishedPublish(context.state, command.channel)) {
-    const ReleaseKey key{command.channel, channel->releases.rbegin()->first};
+  for (const ReleaseNumber number : ListStagingReleases(*channel)) {
+    const ReleaseKey key{command.channel, number};
     for (auto& [request_id, outcome] : context.state.requests.outcomes) {
       if (outcome.release == key) outcome = {error};
     }

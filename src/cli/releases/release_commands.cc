@@ -43,7 +43,7 @@ std::vector<std::string> ListVolumeNames(const Release& release) {
   return names;
 }
 
-// Adds the volumes of release `number`, and the release that it repeats, to a result. The release is already current,
+// Adds the volumes of release `number`, and the release that it repeats, to a result. The release is already staged,
 // so a failure only leaves them out.
 void AddReleaseContent(AdminClient& admin, const std::string& channel, ReleaseNumber number, Json& json,
                        std::string& text) {
@@ -58,8 +58,8 @@ void AddReleaseContent(AdminClient& admin, const std::string& channel, ReleaseNu
   }
 }
 
-Status FollowPublish(const GlobalOptions& options, AdminClient& admin, RequestId request_id,
-                     const std::string& channel) {
+Status FollowPublish(const GlobalOptions& options, AdminClient& admin, RequestId request_id, const std::string& channel,
+                     bool is_candidate = false) {
   ProgressLine progress;
   for (;;) {
     const Result<PublishStatus> status = CallDelegable(admin, GetPublishStatusRequest{request_id, kProgressInterval});
@@ -71,9 +71,13 @@ Status FollowPublish(const GlobalOptions& options, AdminClient& admin, RequestId
     if (status->phase == PublishPhase::kActivated) {
       progress.Update("");
       Json json{{"channel", channel}, {"release", status->number.value()}, {"sites", ConvertToJson(status->sites)}};
-      std::string text = fmt::format("Published release {} of {}, staged on {}.", status->number, channel,
-                                     DescribeStaging(status->sites));
+      std::string text = fmt::format("Published {} {} of {}, staged on {}.", is_candidate ? "candidate" : "release",
+                                     status->number, channel, DescribeStaging(status->sites));
       AddReleaseContent(admin, channel, status->number, json, text);
+      if (is_candidate) {
+        json["candidate"] = true;
+        text += fmt::format(" `rowan release activate {} {}` makes it current.", channel, status->number);
+      }
       PrintResult(options, json, text);
       return {};
     }
@@ -83,12 +87,19 @@ Status FollowPublish(const GlobalOptions& options, AdminClient& admin, RequestId
   }
 }
 
+Status CheckFeatureVersion5(AdminClient& admin, std::string_view feature) {
+  if (!admin.IsClient()) return CheckFeatureVersion(admin.topology().feature_version, kFeatureVersion5, feature);
+  ROWAN_ASSIGN_OR_RETURN(const ServerPool* const pool, admin.GetGatewayPool());
+  return CheckFeatureVersion(pool->feature_version(), kFeatureVersion5, feature);
+}
+
 struct PublishArguments {
   std::string channel;
   std::vector<VolumeReference> volumes;
   std::vector<std::string> dropped_volumes;
   Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
   bool allows_unfinished_snapshots = false;
+  bool is_candidate = false;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", channel, "The channel; created if necessary");
@@ -100,22 +111,44 @@ struct PublishArguments {
                          "How long to wait for files that are still being written (default 30)");
     command.AddFlag("--allow-unfinished", allows_unfinished_snapshots,
                     "Publish each VOLUME@SNAPSHOT even if it contains unfinished files");
+    command.AddFlag("--candidate", is_candidate, "Stage it for test jobs; `release activate` makes it current");
   }
 };
 
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
-  PublishReleaseRequest request{
-      .request_id = admin->CreateRequestId(),
-      .channel = arguments.channel,
-      .unfinished_file_timeout = arguments.unfinished_file_timeout,
-      .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
-      .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()}};
+  if (arguments.is_candidate) ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--candidate"));
+  PublishReleaseRequest request{.request_id = admin->CreateRequestId(),
+                                .channel = arguments.channel,
+                                .unfinished_file_timeout = arguments.unfinished_file_timeout,
+                                .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
+                                .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()},
+                                .is_candidate = arguments.is_candidate};
   for (const VolumeReference& volume : arguments.volumes) {
     request.sources.push_back({volume.volume_name, volume.snapshot_name});
   }
   ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
-  return FollowPublish(options, *admin, request.request_id, arguments.channel);
+  return FollowPublish(options, *admin, request.request_id, arguments.channel, arguments.is_candidate);
+}
+
+struct ActivateArguments {
+  std::string channel;
+  uint64_t number = 0;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("NUMBER", number, "The candidate");
+  }
+};
+
+Status RunActivate(const GlobalOptions& options, const ActivateArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "`release activate`"));
+  const ActivateCandidateRequest request{admin->CreateRequestId(), arguments.channel, ReleaseNumber(arguments.number)};
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
+  PrintResult(options, {{"channel", arguments.channel}, {"release", arguments.number}},
+              fmt::format("Activated release {} of {}.", arguments.number, arguments.channel));
+  return {};
 }
 
 struct RollbackArguments {
@@ -199,10 +232,7 @@ struct HoldArguments {
 
 Status RunHold(const GlobalOptions& options, const HoldArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
-  if (admin->IsClient()) {
-    ROWAN_ASSIGN_OR_RETURN(const ServerPool* const pool, admin->GetGatewayPool());
-    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(pool->feature_version(), kFeatureVersion5, "a client's hold"));
-  }
+  if (admin->IsClient()) ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "a client's hold"));
   const SetReleaseHoldRequest request{admin->CreateRequestId(), arguments.channel, ReleaseNumber(arguments.number),
                                       arguments.hold_name, !arguments.is_removal};
   ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
@@ -245,7 +275,7 @@ Status RunCancel(const GlobalOptions& options, const CancelArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, CancelPublishRequest{admin->CreateRequestId(), arguments.channel}));
   PrintResult(options, {{"channel", arguments.channel}},
-              fmt::format("Cancelled the unfinished publishes of {}.", arguments.channel));
+              fmt::format("Cancelled the unfinished publishes and the candidates of {}.", arguments.channel));
   return {};
 }
 
@@ -295,7 +325,8 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
 void AddReleaseCommands(Command& root) {
   Command& group = root.AddGroup("release", "Publish, inspect and mount read-only releases");
   group.AddCommand("publish", "Snapshot volumes, stage them on the sites and make them current", RunPublish);
-  group.AddCommand("cancel", "End a channel's publishes that are not current yet", RunCancel);
+  group.AddCommand("activate", "Make a candidate the current release", RunActivate);
+  group.AddCommand("cancel", "End a channel's publishes and candidates that are not current yet", RunCancel);
   group.AddCommand("list", "List the releases", RunList);
   group.AddCommand("status", "List the releases with each site's progress", RunStatus);
   group.AddCommand("hold", "Keep a release beyond the retention count", RunHold);

@@ -87,7 +87,8 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     ROWAN_CO_RETURN_IF_ERROR(co_await SaveRecord());  // Reserves its disk space.
     const Status status = co_await SendReport(/*is_closing=*/false);
     if (!status.ok()) co_return MakeError(status.code, "cannot read channel {:?}: {}", options_.channel, status);
-    if (!state_.current) co_return MakeNoReleaseError();
+    // A channel's first release may be a candidate.
+    if (!state_.current && ListKnownReleases().empty()) co_return MakeNoReleaseError();
     tasks_.Spawn(RunReports());
     co_return {};
   }
@@ -182,7 +183,8 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   }
 
   void NotifyObserver() const {
-    if (observer_ && state_.current) observer_(std::max(floor_, state_.current), ListKnownReleases());
+    if (observer_ && (state_.current || !state_.active_releases.empty()))
+      observer_(std::max(floor_, state_.current), ListKnownReleases());
   }
 
   Task<Status> LoadFloor() {

@@ -18,7 +18,8 @@ template <typename Request>
 concept PublisherRequest =
     std::same_as<Request, PublishReleaseRequest> || std::same_as<Request, RollBackReleaseRequest> ||
     std::same_as<Request, CancelPublishRequest> || std::same_as<Request, GetPublishStatusRequest> ||
-    std::same_as<Request, ListChannelsRequest> || std::same_as<Request, SetReleaseHoldRequest>;
+    std::same_as<Request, ListChannelsRequest> || std::same_as<Request, SetReleaseHoldRequest> ||
+    std::same_as<Request, ActivateCandidateRequest>;
 
 // From a client to a gateway, which checks the grant for a SnapshotRequest.
 template <typename Request>

@@ -34,6 +34,9 @@ struct PublishReleaseRequest {
   bool allows_unfinished_snapshots = false;  // Whether a named snapshot may contain unfinished files (I17).
   // The channel's volumes that the release may lack. Never in the log: see catalog/releases/publish_policy.h.
   std::set<std::string> dropped_volumes;
+  // The release is staged and readable by its number, but only an ActivateCandidateRequest makes it current. An older
+  // leader ignores this field, so the sender must check for feature version 5.
+  bool is_candidate = false;
 };
 
 // Starts a publish of an earlier release's content, under a new number (I10).
@@ -44,6 +47,17 @@ struct RollBackReleaseRequest {
   RequestId request_id;
   std::string channel;
   ReleaseNumber number;  // ReleaseNumber() is the release before the one that introduced the current content.
+};
+
+// Makes a staged candidate the current release. kConflict once the channel has a later release that is no candidate
+// (I10). Feature version 5.
+struct ActivateCandidateRequest {
+  static constexpr Method kMethod{248, "ActivateCandidate", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+  ReleaseNumber number;
 };
 
 enum class PublishPhase : uint8_t { kSnapshotting, kStaging, kActivated, kFailed };
@@ -67,7 +81,8 @@ struct PublishStatus {
 };
 
 // Returns as soon as the publish or rollback `request_id` is activated or has failed, and otherwise after `max_wait`
-// (at most 10 s). kActivated is committed: every later resolution gives `number` or a higher one (I11).
+// (at most 10 s). kActivated is committed: every later resolution gives `number` or a higher one (I11). For a
+// candidate it means only that the staging has ended.
 struct GetPublishStatusRequest {
   static constexpr Method kMethod{242, "GetPublishStatus", Role::kAdmin};
   using Response = PublishStatus;
@@ -87,6 +102,9 @@ struct ReleaseOverview {
   uint32_t host_count = 0;              // Host sessions that report it as used, and not as idle.
   std::vector<std::string> host_names;  // The first 8 of them.
   std::vector<SiteReleaseStatus> sites;
+
+  static constexpr size_t kBaseFieldCount = 8;
+  bool is_candidate = false;  // It has never been activated.
 };
 
 struct ChannelOverview {
@@ -146,7 +164,8 @@ struct DeleteChannelRequest {
   std::string channel;
 };
 
-// Fails every publish of the channel that is not activated yet; kNotFound if there is none. Numbers are not reused.
+// Fails every publish of the channel that is not activated yet, and withdraws its candidates; kNotFound if there is
+// none of either. Numbers are not reused.
 struct CancelPublishRequest {
   static constexpr Method kMethod{247, "CancelPublish", Role::kAdmin};
   using Response = Empty;
