@@ -34,6 +34,11 @@ class File {
   virtual Task<Status> WriteUncached(uint64_t offset, BufferList data, Durability durability) {
     return Write(offset, std::move(data), durability);
   }
+  // As WriteUncached with kSynced, at the cost of one more wake-up. WriteUncached starts its write on the loop, which a
+  // file system with a stalled journal can block.
+  virtual Task<Status> WriteUncachedOnWorker(uint64_t offset, BufferList data) {
+    return Write(offset, std::move(data), Durability::kSynced);
+  }
   // Makes completed writes durable. After a failure their state is unknown, and a retry proves nothing.
   virtual Task<Status> Sync() = 0;
   virtual Task<Status> Truncate(uint64_t size) = 0;

@@ -155,6 +155,8 @@ Task<> SessionKeeper::RunFloorSaver() {
 Task<Status> SessionKeeper::SaveFloor() {
   const Version floor = reader_.floor();
   RetainState();  // A successor does not read the file.
+  // Until the upgrade is confirmed, release 0.4 may follow a crash of this process.
+  state_file_.SetPadded(pool_.feature_version() >= kFeatureVersion5);
   ROWAN_CO_RETURN_IF_ERROR(
       co_await state_file_.SaveOneCopy(SavedState{volume_.id, saved_session_, floor}, pool_.options().io_timeout));
   saved_floor_ = std::max(saved_floor_, floor);
@@ -251,7 +253,7 @@ Task<Status> SessionKeeper::Close() {
   const Result<MutationResult> result =
       co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, session->Mutate(CloseSession{}));
   // Every answer's floor has been saved before.
-  std::ignore = co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, SaveState(session->id()));
+  std::ignore = co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, SaveState(session->id(), /*is_closing=*/true));
   co_return result.code() == ErrorCode::kSessionExpired ? Status{} : result.status();
 }
 
@@ -349,7 +351,7 @@ Task<Status> SessionKeeper::OpenNewSession(SessionId predecessor) {
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened, co_await SendOpenSession(predecessor));
   if (expired_sessions_.empty()) first_opening_version_ = opened.version;
   // Saved before its first use, so that a successor can close every session that has mutations in flight.
-  ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
+  ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session, /*is_closing=*/false));
   auto successor = std::make_shared<Session>(pool_, reader_, journal_, retained_memory(), opened.session);
   ROWAN_CO_RETURN_IF_ERROR(co_await ReclaimLocks(*successor, predecessor));
   if (const Version snapshot = reader_.view().snapshot) {
@@ -362,10 +364,12 @@ Task<Status> SessionKeeper::OpenNewSession(SessionId predecessor) {
   co_return {};
 }
 
-Task<Status> SessionKeeper::SaveState(SessionId session) {
+Task<Status> SessionKeeper::SaveState(SessionId session, bool is_closing) {
   if (options_.state_path.empty()) co_return {};
   const Version floor = reader_.floor();
   saved_session_ = session;
+  // Release 0.4 can always follow a closed session.
+  state_file_.SetPadded(pool_.feature_version() >= kFeatureVersion5 && !is_closing);
   ROWAN_CO_RETURN_IF_ERROR(
       co_await state_file_.Save(SavedState{volume_.id, session, floor}, pool_.options().io_timeout));
   saved_floor_ = std::max(saved_floor_, floor);

@@ -71,7 +71,7 @@ class SessionKeeper final : private ReadBarrier {
   Task<Status> ReplaceSession(SessionId expired_session);
   Task<Result<MutationResult>> SendOpenSession(SessionId predecessor);
   Task<Status> OpenNewSession(SessionId predecessor);
-  Task<Status> SaveState(SessionId session);
+  Task<Status> SaveState(SessionId session, bool is_closing);
   void RetainState();
   Task<> RunRenewals(bool is_resumed);
   void StartTasks(bool is_resumed);

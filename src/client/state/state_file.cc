@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kBestEffortTimeout = 2s;
 constexpr Duration kMaxErrorDuration = 2s;
 constexpr Duration kRetryInterval = 250ms;
+// Opening a copy flushes its directory. It is still repeated, so that an idle volume has no descriptors, and a copy
+// that someone has removed is created again.
+constexpr Duration kMaxOpenDuration = 5s;
 constexpr char kReservePath[] = "reserve";
 // Both copies of 128 values, in blocks of 4 KiB.
 constexpr size_t kReserveBytes = kMiB;
@@ -85,17 +88,33 @@ void StateFile::RetainBytes(uint64_t sequence, const std::string& bytes) {
   record_.Store(bytes);
 }
 
-Task<Status> StateFile::TryWriteCopy(const std::string& path, const std::string& bytes) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto file, co_await runtime_.disk().OpenFile(path, Disk::OpenMode::kCreateIfMissing));
-  co_return co_await OverwriteRecordBytes(*file, bytes);
+Task<Status> StateFile::TryWriteCopy(size_t copy_index, const std::string& bytes) {
+  // It stays closed after an error, which is permanent for a descriptor.
+  std::shared_ptr<File> file = std::exchange(files_[copy_index], nullptr);
+  if (file == nullptr) {
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        file, co_await runtime_.disk().OpenFile(GetCopyPath(copy_index), Disk::OpenMode::kCreateIfMissing));
+    if (is_padded_ && file->GetSize() > kPageBytes) ROWAN_CO_RETURN_IF_ERROR(co_await file->Truncate(kPageBytes));
+    if (closer_.size() == 0) closer_.Spawn(CloseFilesAfterDelay());
+  }
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await (is_padded_ ? OverwriteRecordPage(*file, bytes) : OverwriteRecordBytes(*file, bytes)));
+  if (closer_.size() > 0) files_[copy_index] = std::move(file);
+  co_return {};
+}
+
+Task<> StateFile::CloseFilesAfterDelay() {
+  co_await runtime_.Sleep(kMaxOpenDuration);
+  files_ = {};
 }
 
 // The other copy is not touched until this one is whole.
 Task<> StateFile::WriteNextCopy(const std::string& bytes) {
-  const std::string path = std::exchange(is_backup_next_, !is_backup_next_) ? GetBackupPath() : path_;
+  const size_t copy_index = std::exchange(next_copy_index_, 1 - next_copy_index_);
+  const std::string path = GetCopyPath(copy_index);
   write_start_time_ = runtime_.Now();
   while (true) {
-    const Status status = co_await TryWriteCopy(path, bytes);
+    const Status status = co_await TryWriteCopy(copy_index, bytes);
     if (!status.ok() && write_error_.ok()) LogWarning("cannot save the client state in {:?}: {}", path, status);
     write_error_ = status;
     if (status.ok()) co_return;

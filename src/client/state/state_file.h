@@ -4,10 +4,13 @@
 // damages at most one. A failed write is repeated in the background until it succeeds.
 #pragma once
 
+#include <array>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "client/state/retained_memory.h"
+#include "runtime/disk.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -57,6 +60,9 @@ class StateFile {
                            timeout);
   }
 
+  // Whether later writes use OverwriteRecordPage, which makes them faster but unreadable for release 0.4.
+  void SetPadded(bool is_padded) { is_padded_ = is_padded; }
+
   // These two are for a value that no promise depends on after a reboot. They take a bounded time, and never fail.
   template <typename T>
   Task<T> LoadOrDefault() {
@@ -76,7 +82,9 @@ class StateFile {
   Task<Status> WaitForSequence(uint64_t sequence, const uint64_t& copy_sequence, Duration timeout);
   Task<> SaveBytesBestEffort(std::string bytes);
   void RetainBytes(uint64_t sequence, const std::string& bytes);
-  Task<Status> TryWriteCopy(const std::string& path, const std::string& bytes);
+  std::string GetCopyPath(size_t copy_index) const { return copy_index == 0 ? path_ : GetBackupPath(); }
+  Task<Status> TryWriteCopy(size_t copy_index, const std::string& bytes);
+  Task<> CloseFilesAfterDelay();
   Task<> WriteNextCopy(const std::string& bytes);
   Task<> RunWriter();
 
@@ -89,11 +97,14 @@ class StateFile {
   uint64_t one_copy_sequence_ = 0;
   uint64_t both_copies_sequence_ = 0;
   uint64_t required_both_copies_sequence_ = 0;
-  bool is_backup_next_ = false;
+  size_t next_copy_index_ = 0;
+  bool is_padded_ = false;
+  std::array<std::shared_ptr<File>, 2> files_;  // By copy index; null while closed.
   // The first attempt's start and the last attempt's error, of the copy that is being written.
   TimePoint write_start_time_;
   Status write_error_;
   WaitQueue write_ended_;
+  TaskGroup closer_;
   TaskGroup writer_;
 };
 

@@ -173,6 +173,17 @@ class PosixFile final : public File {
     return WritePages(workers_, file_, offset, std::move(data), durability);
   }
 
+  Task<Status> WriteUncachedOnWorker(uint64_t offset, BufferList data) override {
+    return workers_.writers.Run([file = file_, offset, pages = workers_.staging_pool.Stage(data)] {
+      ROWAN_RETURN_IF_ERROR(file->GetSizeError());
+      // The cached write reports the error of a direct one, and completes a short one.
+      if (std::cmp_not_equal(file->WriteDirect(offset, pages, Durability::kBuffered), pages.size())) {
+        ROWAN_RETURN_IF_ERROR(file->Write(offset, pages));
+      }
+      return file->Sync();
+    });
+  }
+
   Task<Status> Sync() override {
     return workers_.writers.Run([file = file_] { return file->Sync(); });
   }

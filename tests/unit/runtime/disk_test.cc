@@ -215,14 +215,25 @@ TEST_F(RecordFileTest, DetectsEveryTruncationAndChangedByte) {
   }
 }
 
+TEST_F(RecordFileTest, PaddedAndUnpaddedRecordsReplaceEachOther) {
+  const auto file = *RunTask(disk().OpenFile("record", Disk::OpenMode::kCreateIfMissing));
+  for (const std::string& value : {std::string("value"), std::string(), std::string(300, '\0')}) {
+    ASSERT_EQ(RunTask(OverwriteRecordPage(*file, value)), Status());
+    EXPECT_EQ(file->GetSize(), kPageBytes);
+    EXPECT_EQ(*RunTask(LoadRecordBytes(disk(), "record")), value);
+    ASSERT_EQ(RunTask(OverwriteRecordBytes(*file, value + "x")), Status());
+    EXPECT_EQ(*RunTask(LoadRecordBytes(disk(), "record")), value + "x");
+  }
+}
+
 TEST_F(RecordFileTest, RefusesUnknownFormatVersion) {
-  const std::string body = "\x02value";
+  const std::string body = "\x03value";
   std::string content = "ROWANREC";
   for (int shift = 0; shift < 64; shift += 8) content += static_cast<char>(ComputeChecksum(body) >> shift);
   WriteHostFile("record", content + body);
   const Status status = RunTask(LoadRecordBytes(disk(), "record")).status();
   EXPECT_EQ(status.code, ErrorCode::kNotSupported);
-  EXPECT_THAT(status.message, HasSubstr("version 2"));
+  EXPECT_THAT(status.message, HasSubstr("version 3"));
 }
 
 }  // namespace

@@ -1,0 +1,68 @@
+#include "client/state/state_file.h"
+
+#include <gmock/gmock.h>
+
+#include "runtime/record_file.h"
+#include "simulator/simulator.h"
+
+namespace rowan {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+class StateFileTest : public testing::Test {
+ protected:
+  StateFileTest() { RestartHost(); }
+
+  void RestartHost() {
+    file_.reset();
+    host_.CutPower();
+    file_.emplace(host_.runtime(), "floor").SetPadded(true);
+  }
+  Status SaveOneCopy(uint64_t value) { return simulator_.Run(file_->SaveOneCopy(value, 5s)); }
+  std::vector<uint64_t> LoadAfterPowerLoss() {
+    RestartHost();
+    return *simulator_.Run(file_->LoadCopies<uint64_t>());
+  }
+  std::unique_ptr<File> OpenCopy(std::string path) {
+    return *simulator_.Run(host_.runtime().disk().OpenFile(std::move(path), Disk::OpenMode::kCreateIfMissing));
+  }
+
+  Simulator simulator_{/*seed=*/1};
+  SimulatedHost& host_ = simulator_.AddHost("host");
+  std::optional<StateFile> file_;
+};
+
+TEST_F(StateFileTest, PaddedCopiesKeepTheLastTwoValues) {
+  for (const uint64_t value : {1UL, 2UL, 300UL, 4UL, UINT64_MAX}) ASSERT_EQ(SaveOneCopy(value), Status());
+  EXPECT_THAT(LoadAfterPowerLoss(), UnorderedElementsAre(4, UINT64_MAX));
+}
+
+TEST_F(StateFileTest, UnpaddedSaveRestoresTheFormatOfRelease04) {
+  ASSERT_EQ(simulator_.Run(file_->Save(uint64_t{1}, 5s)), Status());
+  file_->SetPadded(false);
+  ASSERT_EQ(simulator_.Run(file_->Save(uint64_t{2}, 5s)), Status());
+  RestartHost();
+  EXPECT_EQ(simulator_.Run(OpenCopy("floor")->Read(0, kPageBytes))->view(),
+            EncodeRecordFile(EncodeToString(uint64_t{2})));
+}
+
+TEST_F(StateFileTest, PaddedSaveReplacesALongerFile) {
+  ASSERT_EQ(simulator_.Run(OpenCopy("floor")->Write(0, Buffer::AllocateZeroed(2 * kPageBytes), Durability::kSynced)),
+            Status());
+  ASSERT_EQ(SaveOneCopy(7), Status());
+  EXPECT_THAT(LoadAfterPowerLoss(), UnorderedElementsAre(7));
+}
+
+TEST_F(StateFileTest, RemovedCopyIsCreatedAgain) {
+  ASSERT_EQ(simulator_.Run(file_->Save(uint64_t{0}, 5s)), Status());
+  ASSERT_EQ(simulator_.Run(host_.runtime().disk().Remove("floor")), Status());
+  for (uint64_t value = 1; value <= 100; ++value) {
+    ASSERT_EQ(SaveOneCopy(value), Status());
+    simulator_.RunFor(100ms);
+  }
+  EXPECT_THAT(LoadAfterPowerLoss(), UnorderedElementsAre(99, 100));
+}
+
+}  // namespace
+}  // namespace rowan
