@@ -4,9 +4,12 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <atomic>
 #include <map>
 #include <random>
+#include <thread>
 
+#include "runtime/change_log/change_feed.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -93,7 +96,19 @@ struct Harness {
   TaskGroup group;
 };
 
-std::string FormatKey(uint64_t number) { return fmt::format("{:05}", number); }
+// Ten consecutive numbers share the prefix by which a ChangeIndex sorts on demand. Keys have three different lengths.
+std::string FormatKey(uint64_t number) { return fmt::format("{:012}{}", number, std::string(number % 3 * 20, 'x')); }
+
+Map ReadAll(WriteBehindStore& store) {
+  Map content;
+  store.Scan("", "", [&](std::string_view key, std::string_view value) {
+    content.emplace(key, value);
+    return true;
+  });
+  return content;
+}
+
+bool AcceptKey(std::string_view /*key*/) { return true; }
 
 class ModelChecker : Harness {
  public:
@@ -103,6 +118,8 @@ class ModelChecker : Harness {
     const auto choice = random_() % 20;
     if (choice < 4) return UpdateRun(/*is_deletion=*/choice < 2);
     if (choice == 4) return AdvanceCheckpoint();
+    if (choice == 5) return CheckReplica();
+    if (choice == 6) return CheckSnapshot();
     CheckReads();
   }
 
@@ -125,7 +142,7 @@ class ModelChecker : Harness {
 
   void AdvanceCheckpoint() {
     if (group.size() == 0) {
-      checkpointed_model_ = model_;
+      checkpointed_model_ = published_model_ = model_;
       StartCheckpoint();
       RC_ASSERT(store.GetDirtyBytes() == 0U);
     } else if (const auto choice = random_() % 6; choice == 0) {
@@ -139,6 +156,34 @@ class ModelChecker : Harness {
       FinishCheckpoint();
       RC_ASSERT(backing.content == checkpointed_model_);
     }
+  }
+
+  void CheckReplica() {
+    if (!replica_ || random_() % 20 == 0) {
+      replica_ = store.CreateReplica();
+      published_model_ = model_;
+      replica_model_.reset();
+    } else if (random_() % 2 == 0) {
+      store.Publish();
+      published_model_ = model_;
+    }
+    if (random_() % 2 == 0) return;
+    // A cache that drops the reported keys must keep nothing outdated.
+    const auto drop_key = [&](std::string_view key) {
+      if (replica_model_) replica_model_->erase(std::string(key));
+      return true;
+    };
+    Map content;
+    RC_ASSERT(replica_->ReadReplica(drop_key, [&] { content = ReadAll(*replica_); }));
+    RC_ASSERT(content == published_model_);
+    RC_ASSERT(std::ranges::includes(content, replica_model_.value_or(Map())));
+    replica_model_ = content;
+  }
+
+  void CheckSnapshot() {
+    if (snapshot_) RC_ASSERT(ReadAll(*snapshot_) == snapshot_model_);
+    snapshot_ = store.CreateSnapshot();
+    snapshot_model_ = model_;
   }
 
   void CheckReads() {
@@ -158,6 +203,11 @@ class ModelChecker : Harness {
   std::minstd_rand random_;
   Map model_;
   Map checkpointed_model_;
+  std::unique_ptr<WriteBehindStore> snapshot_;
+  Map snapshot_model_;
+  std::unique_ptr<WriteBehindStore> replica_;
+  Map published_model_;
+  std::optional<Map> replica_model_;
 };
 
 TEST(WriteBehindStoreTest, MatchesMapModel) {
@@ -176,6 +226,90 @@ TEST(WriteBehindStoreTest, ConsumingAStoredQueueTakesLinearSteps) {
     harness.store.Delete(FormatKey(index));
   }
   EXPECT_LT(harness.backing.step_count, 2 * kKeyCount);
+}
+
+TEST(WriteBehindStoreTest, AVisitorMayScanKeysThatAreNotSortedYet) {
+  constexpr size_t kKeyCount = 1000;
+  Harness harness;
+  for (size_t index = 0; index < 2 * kKeyCount; ++index) harness.store.Put(FormatKey(index), "");
+  size_t index = 0;
+  harness.store.Scan(FormatKey(kKeyCount), "", [&](std::string_view key, std::string_view) {
+    EXPECT_EQ(key, FormatKey(kKeyCount + index));
+    EXPECT_EQ(harness.Scan(FormatKey(index), FormatKey(index + 1), 2).size(), 1);
+    return ++index < 2 * kKeyCount;
+  });
+  EXPECT_EQ(index, kKeyCount);
+}
+
+TEST(WriteBehindStoreTest, RewritesOfOneKeyMakeACheckpointDue) {
+  Harness harness;
+  for (int count = 0; count < 1000; ++count) harness.store.Put("key", std::string(kKiB, 'v'));
+  EXPECT_GT(harness.store.GetDirtyBytes(), 400 * kKiB);
+}
+
+TEST(WriteBehindStoreTest, AnErrorOfTheSourceEndsItsReplica) {
+  Harness harness;
+  const std::unique_ptr<WriteBehindStore> replica = harness.store.CreateReplica();
+  harness.store.Put("key", "computed from a failed read");
+  harness.store.SetError(MakeError(ErrorCode::kCorrupt));
+  harness.store.Publish();
+  EXPECT_FALSE(replica->ReadReplica(AcceptKey, [] { FAIL(); }));
+  EXPECT_FALSE(harness.store.HasReplicas());
+}
+
+TEST(WriteBehindStoreTest, AFeedEndsWhenItsReaderIsTooFarBehind) {
+  ChangeFeed feed(FakeStore().CreateSnapshot(), /*max_backlog_bytes=*/kMiB);
+  ChangeLog log;
+  for (const size_t value_size : {kMiB / 2, kMiB / 2, kMiB}) {
+    log.Append("key", std::string(value_size, 'v'));
+    feed.Publish(log.TakeUnpublished());
+    EXPECT_EQ(feed.Read([](const auto&, KeyValueStore&) {}), value_size < kMiB);
+  }
+}
+
+// Publication number N stores N in "count" and in key N % kKeyCount, and deletes the next key.
+TEST(WriteBehindStoreTest, ReplicasOnOtherThreadsSeeWholeAndFreshPublications) {
+  constexpr uint64_t kKeyCount = 50;
+  constexpr uint64_t kMinReadCount = 3000;
+  auto harness = std::make_unique<Harness>();
+  std::atomic<uint64_t> published_count = 0;
+  const auto publish = [&] {
+    const uint64_t number = published_count + 1;
+    harness->store.Put(FormatKey(number % kKeyCount), std::to_string(number));
+    harness->store.Delete(FormatKey((number + 1) % kKeyCount));
+    harness->store.Put("count", std::to_string(number));
+    harness->store.Publish();
+    published_count = number;
+  };
+  while (published_count < kKeyCount) publish();
+
+  std::array<std::atomic<uint64_t>, 3> read_counts{};
+  std::vector<std::jthread> readers;
+  readers.reserve(read_counts.size());
+  for (std::atomic<uint64_t>& read_count : read_counts) {
+    readers.emplace_back([&, replica = harness->store.CreateReplica()] {
+      uint64_t min_number = published_count;
+      const auto check = [&] {
+        const uint64_t number = std::stoull(replica->Get("count").value_or("0"));
+        EXPECT_GE(number, min_number);
+        Map expected{{"count", std::to_string(number)}};
+        for (uint64_t age = 0; age < kKeyCount - 1; ++age) {
+          expected[FormatKey((number - age) % kKeyCount)] = std::to_string(number - age);
+        }
+        EXPECT_EQ(ReadAll(*replica), expected);
+      };
+      for (; replica->ReadReplica(AcceptKey, check); ++read_count) min_number = published_count;
+      read_count = kMinReadCount;
+    });
+  }
+  while (std::ranges::any_of(read_counts, [](const auto& count) { return count < kMinReadCount; })) {
+    publish();
+    if (published_count % 20 == 0) harness->StartCheckpoint();
+    if (published_count % 20 == 10 && harness->group.size() > 0) {
+      harness->FinishCheckpoint(published_count % 3 == 0 ? MakeError(ErrorCode::kNoSpace) : Status());
+    }
+  }
+  harness.reset();  // The readers end with their source.
 }
 
 TEST(WriteBehindStoreTest, CheckpointIsCutAtTheCall) {
