@@ -3,6 +3,10 @@
  * Every message may be delayed without bound or lost, and the relay has no clock that the others rely on.
  * Invariant: while the client is within its term, whatever it or the relay caches is the committed value (I5).
  *
+ * The leader reads an answer on a query loop, from a replica of its state, and grants the lease later on its own loop
+ * (src/meta/query_loops). The grant depends on a ticket that the query loop got before it read: the leader's term, and
+ * a time before which every change had been published to the replica. The key must have no mark of that time or later.
+ *
  * Each mutation symbol removes a safeguard, and must violate an assertion.
  */
 #define TERM 2
@@ -16,6 +20,13 @@ byte leader_term = 1, takeover_wait;
 byte candidate_wait, voter_wait;
 bool leader_granted, leader_revoking;
 byte leader_count, leader_expiry, leader_deadline;
+
+/* Marks and tickets are logical times. A change marks the key when it starts, and again when it has been published. */
+#define MARK (2 * value + is_changing)
+#define SETTLED_TIME (is_changing -> MARK : MARK + 1)
+byte published_value;
+/* 0: none, 1: the query loop has a ticket, 2: it has read. */
+byte read_stage, ticket_term, ticket_time, read_value;
 
 byte relay_term = 1, relay_received, relay_value;
 bool relay_holds, relay_granted, relay_revoking;
@@ -65,6 +76,11 @@ end:
   :: atomic { leader_term == 1 ->
        leader_term = 2; leader_granted = false; leader_revoking = false; leader_count = 0; leader_expiry = 0;
        is_changing = false;
+       /* The node may have lost its leadership and won it again. A read before that can lack the commits in between. */
+       if
+       :: read_stage == 2 && read_value > 0 -> read_value--
+       :: true
+       fi;
 #if defined(MUTATION_ONLY_CANDIDATE_SILENCE)
        takeover_wait = candidate_wait;
 #elif !defined(MUTATION_NO_TAKEOVER_WAIT)
@@ -87,8 +103,12 @@ end:
 #else
   :: atomic { is_changing && takeover_wait == 0 && (!leader_revoking || leader_deadline == 0) ->
 #endif
-       value++; is_changing = false; leader_revoking = false
+       value++; is_changing = false; leader_revoking = false;
+#ifndef MUTATION_PUBLICATION_AFTER_MARK
+       published_value = value
+#endif
      }
+  :: atomic { published_value < value -> published_value = value }
   :: atomic { relay_term == leader_term -> deliver_to_relay(leader_term, leader_count) }
   :: atomic { deliver_to_client(relay_count) }
   :: atomic { relay_revoking && (client_received == relay_count || relay_deadline == 0) -> relay_revoking = false }
@@ -101,9 +121,22 @@ end:
 #endif
 
   /* Grants, which a revocation can overtake. */
-  :: atomic { !is_changing && !has_relay_grant && relay_term == leader_term ->
-       leader_granted = true; has_relay_grant = true;
-       relay_grant_term = leader_term; relay_grant_count = leader_count; relay_grant_value = value
+  :: atomic { read_stage == 0 -> read_stage = 1; ticket_term = leader_term; ticket_time = SETTLED_TIME }
+  :: atomic { read_stage == 1 -> read_stage = 2; read_value = published_value }
+  :: atomic { read_stage == 2 && !has_relay_grant && relay_term == leader_term ->
+#ifdef MUTATION_TICKET_FROM_AFTER_READ
+       ticket_time = SETTLED_TIME;
+#endif
+#ifdef MUTATION_NO_TICKET_TERM_CHECK
+       ticket_term = leader_term;
+#endif
+       if
+       :: ticket_term == leader_term && MARK < ticket_time ->
+          leader_granted = true; has_relay_grant = true;
+          relay_grant_term = leader_term; relay_grant_count = leader_count; relay_grant_value = read_value
+       :: else
+       fi;
+       read_stage = 0; ticket_term = 0; ticket_time = 0; read_value = 0
      }
   :: atomic { has_relay_grant ->
        if
