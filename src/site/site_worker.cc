@@ -90,15 +90,28 @@ Task<Result<PrefetchResponse>> SiteWorker::HandlePrefetch(const PeerIdentity& pe
 }
 
 Task<Result<PrefetchResponse>> SiteWorker::ReadIfAdmitted(const PeerIdentity& peer, PrefetchRequest request) {
+  if (request.further_ranges.size() >= kMaxPrefetchRangeCount || request.GetMaxReplySize() > kMaxIoBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a prefetch of {} ranges exceeds {} ranges or {} bytes",
+                        1 + request.further_ranges.size(), kMaxPrefetchRangeCount, kMaxIoBytes);
+  }
   send_monitor_.StartSampling();
   const auto decision = shared_.spare_capacity.AdmitPrefetch(peer, request.GetCostBytes(), context_.runtime.Now());
   if (!decision.is_admitted()) {
     ++refused_prefetch_count_;
     co_return PrefetchResponse{.retry_delay = decision.retry_delay};
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await file_reader_.Read(*this, request.ToReadRequest()));
-  prefetched_bytes_ += response.data.size();
-  co_return PrefetchResponse{std::move(response.data), decision.bytes_per_second};
+  std::vector<Task<Result<ReadResponse>>> reads;
+  reads.push_back(file_reader_.Read(*this, request.ToReadRequest()));
+  for (const auto& [inode, range] : request.further_ranges) {
+    reads.push_back(file_reader_.Read(*this, {.view = request.view, .inode = inode, .range = range}));
+  }
+  BufferList data;
+  for (const Result<ReadResponse>& response : co_await RunAll(std::move(reads))) {
+    ROWAN_CO_RETURN_IF_ERROR(response);
+    data.Append(response->data);
+  }
+  prefetched_bytes_ += data.size();
+  co_return PrefetchResponse{std::move(data), decision.bytes_per_second};
 }
 
 // The owner passes the pages to any host of `request.channel`, so its own grants on other channels do not count (I20).

@@ -13,10 +13,10 @@ def supports_namespaces() -> bool:
     return subprocess.run(["unshare", "--net", "true"], stderr=subprocess.DEVNULL).returncode == 0
 
 
-def count_tcp_bytes(counter: str, *pids: int) -> int:
+def count_tcp_bytes(counter: str, *pids: int, command_prefix: Sequence[str] = ()) -> int:
     """Sums the kernel's "bytes_sent" or "bytes_received" over the open connections of the processes."""
-    output = subprocess.run(["ss", "--tcp", "--info", "--numeric", "--processes", "--oneline"], capture_output=True,
-                            text=True, check=True).stdout
+    output = subprocess.run([*command_prefix, "ss", "--tcp", "--info", "--numeric", "--processes", "--oneline"],
+                            capture_output=True, text=True, check=True).stdout
     matches = re.findall(rf"pid=(\d+),.* {counter}:(\d+)", output)
     return sum(int(byte_count) for pid, byte_count in matches if int(pid) in pids)
 

@@ -129,6 +129,19 @@ std::vector<DiskCache::EntrySlice> DiskCache::FindEntries(const ContentKey& cont
   return slices;
 }
 
+PageMask DiskCache::FindPages(const ContentKey& content, uint64_t file_size, uint64_t block_offset) const {
+  if (runtime_.Now() < read_resume_time_) return 0;
+  PageMask pages = 0;
+  const EntryKey end_key(content, block_offset + kMaskedBlockBytes);
+  for (auto entry = entries_.lower_bound({content, block_offset - std::min<uint64_t>(block_offset, kMaxEntryBytes - 1)});
+       entry != entries_.end() && entry->first < end_key; ++entry) {
+    const uint64_t begin = std::max(entry->first.second, block_offset);
+    const uint64_t end = entry->first.second + entry->second.length;
+    if (begin < end) pages |= GetCoveredPages(ClipToBlock(begin, end), file_size);
+  }
+  return pages;
+}
+
 Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange range) {
   const std::vector<EntrySlice> slices = FindEntries(content, range);
   if (slices.empty()) co_return std::nullopt;

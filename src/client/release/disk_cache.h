@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "client/release/page_mask.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -55,6 +56,8 @@ class DiskCache {
   Task<std::optional<BufferList>> Read(ContentKey content, ByteRange range);
   // Whether Read would return `range`, unless an entry is damaged.
   bool Contains(const ContentKey& content, ByteRange range) const { return !FindEntries(content, range).empty(); }
+  // The pages of the block at `block_offset` that one entry each contains.
+  PageMask FindPages(const ContentKey& content, uint64_t file_size, uint64_t block_offset) const;
   // False if the cache is off, or its disk has failed lately.
   bool AcceptsInsertions() const { return capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_; }
   void Insert(const ContentKey& content, uint64_t offset, const BufferList& data);

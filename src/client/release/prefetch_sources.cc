@@ -45,7 +45,7 @@ const Address& PrefetchSources::ChooseSource(bool is_guess) {
 
 Task<Result<BufferList>> PrefetchSources::FetchStream(PrefetchRequest request) {
   const Address address = ChooseSource(/*is_guess=*/false);
-  sources_[address].in_flight_bytes += request.range.length;
+  sources_[address].in_flight_bytes += request.GetMaxReplySize();
   return Fetch(address, request, /*is_guess=*/false);
 }
 
@@ -63,21 +63,21 @@ Task<Result<BufferList>> PrefetchSources::FetchGuess(PrefetchRequest request) {
         std::min<Duration>(Duration(1s) * request.GetCostBytes() / source.bytes_per_second, kMaxGuessDelay);
   }
   ++source.guess_count;
-  source.in_flight_bytes += request.range.length;
+  source.in_flight_bytes += request.GetMaxReplySize();
   return Fetch(address, request, /*is_guess=*/true);
 }
 
 Task<Result<BufferList>> PrefetchSources::Fetch(Address address, PrefetchRequest request, bool is_guess) {
   Source& source = sources_[address];
-  TransferWindow::Transfer transfer(sites_.download_window(), request.range.length);
+  TransferWindow::Transfer transfer(sites_.download_window(), request.GetMaxReplySize());
   transfer.Start();
   std::optional<ResponseTimeEstimator::Request> timed_request;
-  if (address == sites_.current_address()) timed_request.emplace(estimator_, request.range.length, runtime_.Now());
+  if (address == sites_.current_address()) timed_request.emplace(estimator_, request.GetMaxReplySize(), runtime_.Now());
   const Duration timeout = kFetchTimeout + sites_.download_window().EstimateDrainTime();
   Result<BufferList> data =
       co_await (is_guess ? CallPrefetch(address, request, timeout) : CallRead(address, request, timeout));
-  source.in_flight_bytes -= request.range.length;
-  const bool is_complete = data.ok() && data->size() == request.range.length;
+  source.in_flight_bytes -= request.GetMaxReplySize();
+  const bool is_complete = data.ok() && data->size() == request.GetMaxReplySize();
   if (is_guess) {
     --source.guess_count;
     source.max_guess_count = is_complete ? std::min(source.max_guess_count + 1, kMaxGuessCount) : 1;

@@ -22,10 +22,10 @@ class PrefetchSources {
   // Whether the latest reply, a short time ago, has shown that few hosts compete for the spare capacity.
   bool HasFewCompetitors() const { return runtime_.Now() < few_competitors_end_time_; }
 
-  // Both make one attempt, and return all of `request.range` or an error. The caller must run the task.
+  // Both make one attempt, and return all ranges of `request` or an error. The caller must run the task.
   // For data that may never be read. kOverloaded if the site has no spare capacity.
   Task<Result<BufferList>> FetchGuess(PrefetchRequest request);
-  // For the continuation of a sequential read, which sites treat as a read.
+  // For the continuation of a sequential read, which sites treat as a read. `request` has one range.
   Task<Result<BufferList>> FetchStream(PrefetchRequest request);
 
  private:

@@ -1,11 +1,14 @@
-// The file data of releases on one host: prefetched blocks in memory, then the disk cache, the cache group, and a site
+// The file data of releases on one host: prefetched pages in memory, then the disk cache, the cache group, and a site
 // or a gateway.
 //
-// Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed blocks
+// Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed pages
 // spend it, and reads earn it. Guesses also wait until a site has spare capacity. A failed prefetch is invisible,
 // because the read then asks the pool's site itself.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <array>
 #include <deque>
 #include <memory>
 
@@ -34,7 +37,8 @@ struct ReleasedFile {
 enum class PrefetchKind : uint8_t {
   kStream,      // Continues a sequential or dense read. It needs no credit, because the earlier reads bound it.
   kNeighbor,    // A guess from this host's latest miss.
-  kBackground,  // A less urgent guess. It waits for the other kinds, and leaves most of the window to them.
+  kReplay,      // What earlier tasks of a job have read. It waits for credit, and leaves some to kNeighbor.
+  kBackground,  // A less urgent guess. It waits as kReplay does, and leaves most of the window to the other kinds.
 };
 
 // Runs `reads` concurrently. Returns their data in order, or the first error.
@@ -42,7 +46,8 @@ Task<Result<BufferList>> ConcatenateReads(std::vector<Task<Result<BufferList>>> 
 
 class ReleaseContent {
  public:
-  static constexpr uint64_t kBlockBytes = 128 * kKiB;
+  // What a host may waste before its reads have shown that guesses succeed (journal/cold-hosts.md).
+  static constexpr uint64_t kInitialCreditBytes = 16 * kMiB;
 
   ReleaseContent(ServerPool& sites, DiskCache& disk_cache);
 
@@ -56,42 +61,66 @@ class ReleaseContent {
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
   // Whether Read would send no request of its own.
   bool Contains(const ReleasedFile& file, ByteRange range);
-  // Queues the blocks that overlap `range`. The latest call's blocks are fetched first, except those of kBackground.
+  // Queues the pages that overlap `range` and that the host has not fetched yet. An earlier PrefetchKind goes first,
+  // and within one the latest call, except for kBackground.
   void Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind);
   // Brings `range` into the disk cache, at the disk's pace and without credit. Sites treat it as a guess.
   Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
 
+  // For a new job, whose guesses should not pay for the failed ones of an earlier job.
+  void RestoreInitialCredit();
   uint64_t credit_bytes() const { return credit_bytes_; }
   bool AreSitesBusy() const { return sources_.AreSitesBusy() || GetSaturationEndTime() > runtime_.Now(); }
 
  private:
   using BlockKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
 
-  struct Block {
+  // Adjacent pages of one block, which one request prefetches.
+  struct PageRun {
     bool has_data() const { return is_in_flight || !data.empty(); }
 
+    ByteRange range;
+    PageMask unread_pages = 0;
+    bool is_guess = false;
     bool is_in_flight = true;
     BufferList data;  // Empty after a failure or an eviction.
-    // How many of its bytes can still earn credit.
-    uint64_t unread_bytes = 0;
-    TimePoint arrival_time;
     WaitQueue arrived;
   };
 
-  struct QueuedRange {
-    PrefetchRequest ToRequest() const {
-      return {file.reader->view(), file.content.inode, {offset, end_offset - offset}};
-    }
+  struct ResidentRun {
+    std::weak_ptr<PageRun> run;
+    uint64_t byte_count;
+    TimePoint arrival_time;
+  };
 
+  struct Block {
+    // Those that were read or prefetched. Some cache is likely to have them, so no prefetch fetches them again.
+    PageMask fetched_pages = 0;
+    // By offset, and disjoint. A run stays until all of it is read, because it also earns credit when the disk cache serves it.
+    absl::InlinedVector<std::shared_ptr<PageRun>, 1> runs;
+  };
+
+  struct QueuedRange {
     ReleasedFile file;
     uint64_t offset;
     uint64_t end_offset;
-    PrefetchKind kind;
     TimePoint expiry_time;
   };
 
-  std::shared_ptr<Block> FindBlock(const ReleasedFile& file, uint64_t offset);
-  Task<Result<BufferList>> ReadFromBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
+  // The runs of one request. They are of one view.
+  struct Batch {
+    PrefetchRequest ToRequest() const;
+
+    PrefetchKind kind;
+    bool is_shared;
+    std::vector<std::pair<QueuedRange, std::shared_ptr<PageRun>>> runs;
+    uint64_t byte_count = 0;
+  };
+
+  Block& GetBlock(const ContentKey& content, uint64_t offset);
+  // Records a read of `range`, which lies within one block, and returns the bytes of guesses that it has confirmed.
+  static uint64_t MarkAsRead(Block& block, ByteRange range, uint64_t file_size);
+  Task<Result<BufferList>> ReadFromRun(ReleasedFile file, ByteRange range, std::shared_ptr<PageRun> run);
   Task<Result<BufferList>> ReadFromDiskOrSite(ReleasedFile file, ByteRange range);
   Task<Result<BufferList>> ReadFromGroupOrSite(ReleasedFile file, ByteRange range);
   Task<Result<BufferList>> ReadFromServer(ReleasedFile file, ByteRange range);
@@ -103,16 +132,21 @@ class ReleaseContent {
   TimePoint GetGuessTime() { return std::max(sources_.GetGuessTime(), GetSaturationEndTime()); }
 
   size_t GetWindowLimit(PrefetchKind kind) const;
-  void Enqueue(QueuedRange range);
-  bool IsShared(const QueuedRange& range) const;
-  TimePoint GetStartTime(const QueuedRange& range);
-  Task<> RunQueue();
-  Task<Result<BufferList>> FetchFromSite(const QueuedRange& queued);
+  std::deque<QueuedRange>& GetQueue(PrefetchKind kind) { return queues_[static_cast<size_t>(kind)]; }
+  void Enqueue(QueuedRange range, PrefetchKind kind);
+  bool IsShared(const QueuedRange& range, PrefetchKind kind) const;
+  bool HasCredit(PrefetchKind kind) const;
+  TimePoint GetStartTime(PrefetchKind kind);
+  Task<> RunQueues();
+  // Consumes the front of the queue of `kind`. The batch has no runs if the host already has what was consumed.
+  Batch TakeBatch(PrefetchKind kind);
+  Task<Result<BufferList>> FetchFromSite(PrefetchRequest request, PrefetchKind kind);
   Task<Result<BufferList>> FetchStream(PrefetchRequest request);
-  Task<Result<BufferList>> FetchFromGroup(QueuedRange queued);
-  Task<> FetchBlock(QueuedRange queued, std::shared_ptr<Block> block, Task<Result<BufferList>> fetch);
+  Task<Result<BufferList>> FetchFromGroup(ReleasedFile file, PrefetchRequest request, PrefetchKind kind);
+  Task<> CompleteBatch(Batch batch, uint64_t cost_bytes, Task<Result<BufferList>> fetch);
+  Task<> AbandonBatch(Batch batch, ErrorCode code);
   Task<Result<BufferList>> FetchWhenAdmitted(PrefetchRequest request);
-  void EvictOldestBlock();
+  void EvictOldestRun();
   Task<> RunExpiry();
 
   ServerPool& sites_;
@@ -120,19 +154,18 @@ class ReleaseContent {
   DiskCache& disk_cache_;
   CacheGroup* cache_group_ = nullptr;
   uint64_t& prefetched_bytes_ = runtime_.metrics().GetValue("client_prefetched_bytes_total");
-  uint64_t credit_bytes_;
-  // Also has evicted blocks, so that they are not fetched again, and earn credit when the disk cache serves them.
-  LruCache<BlockKey, std::shared_ptr<Block>> blocks_;
-  std::deque<std::shared_ptr<Block>> resident_blocks_;  // Oldest first.
+  uint64_t credit_bytes_ = kInitialCreditBytes;
+  LruCache<BlockKey, Block> blocks_;
+  // Oldest first. A run counts until it leaves, because the runs of a batch share their memory.
+  std::deque<ResidentRun> resident_runs_;
   uint64_t resident_bytes_ = 0;
-  std::deque<QueuedRange> stream_queue_;
-  std::deque<QueuedRange> guess_queue_;
+  std::array<std::deque<QueuedRange>, 4> queues_;  // By PrefetchKind.
   ResponseTimeEstimator site_estimator_;
   PrefetchSources sources_{sites_, site_estimator_};
   std::optional<GatewayOverflow> overflow_;
   std::optional<GapFiller> gap_filler_;
   uint64_t window_bytes_ = 0;  // The cost of the requests in flight.
-  WaitQueue queue_or_window_changed_;
+  WaitQueue queue_or_window_changed_;  // Or the credit has grown.
   TaskGroup fetches_;
   TaskGroup queue_runner_;
   TaskGroup expiry_;

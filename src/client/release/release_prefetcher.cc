@@ -4,18 +4,24 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace rowan {
 namespace {
 
 constexpr size_t kMaxFileStateCount = 8192;
 constexpr size_t kMaxHistoryLength = 4096;
-constexpr uint64_t kSmallFileBytes = ReleaseContent::kBlockBytes;
+constexpr uint64_t kSmallFileBytes = 128 * kKiB;
 constexpr uint64_t kMinStreamBytes = 512 * kKiB;
 constexpr uint64_t kMaxAheadBytes = 16 * kMiB;
-// A first miss risks this fraction of the credit, so guesses shrink as they fail, and grow again as they succeed.
+// A first miss risks this fraction of the earned credit, so guesses shrink as they fail, and grow again as they succeed.
 constexpr uint64_t kGuessesPerCredit = 48;
 constexpr uint32_t kMaxGuessDoublings = 4;
+constexpr uint32_t kMinRegionMissCount = 12;
+// Each miss in a directory after the first pays for this much of its small files if that covers all of them, and
+// otherwise for this much of the nearest.
+constexpr uint64_t kDirectoryBytesPerMiss = 384 * kKiB;
+constexpr uint64_t kNearestSiblingBytesPerMiss = 32 * kKiB;
 constexpr size_t kMaxSiblingCount = 128;
 // The siblings of a large file are fetched once this many files of their directory have had a miss.
 constexpr uint32_t kMinDirectoryMissCount = 3;
@@ -35,6 +41,7 @@ ReleasePrefetcher::ReleasePrefetcher(ServerPool& sites, std::string channel, Rel
       content_(content),
       directories_(directories),
       files_(kMaxFileStateCount),
+      region_miss_counts_(kMaxFileStateCount),
       directory_miss_counts_(kMaxFileStateCount),
       next_request_{std::move(channel), SessionId(runtime_.GetRandom())} {
   content_.EnableGapFilling();
@@ -44,12 +51,13 @@ void ReleasePrefetcher::RecordRead(const ReleasedFile& file, InodeId directory, 
   FileState& state = GetFileState(file, directory);
   if (!content_.Contains(file, range)) {
     if (state.miss_count == 0) PrefetchSiblings(file, directory);
-    if (const uint64_t length = GetGuessBytes(state.miss_count++); length >= ReleaseContent::kBlockBytes) {
+    if (const uint64_t length = GetGuessBytes(state.miss_count++); length >= kDenseBlockBytes) {
       // Files are read forwards more often than backwards, and the later call has priority.
       const uint64_t preceding_bytes = range.offset % length;
       content_.Prefetch(file, {range.offset - preceding_bytes, preceding_bytes}, PrefetchKind::kNeighbor);
       content_.Prefetch(file, {range.offset, length - preceding_bytes}, PrefetchKind::kNeighbor);
     }
+    PrefetchDensePart(file, range.offset);
     // Busy sites would rank regions only to refuse them.
     next_request_.requests_regions = !content_.AreSitesBusy();
     if (next_request_.requests_regions) missed_.NotifyAll();
@@ -86,8 +94,25 @@ ReleasePrefetcher::FileState& ReleasePrefetcher::GetFileState(const ReleasedFile
 }
 
 uint64_t ReleasePrefetcher::GetGuessBytes(uint32_t miss_count) const {
-  const uint64_t bytes = content_.credit_bytes() / kGuessesPerCredit << std::min(miss_count, kMaxGuessDoublings);
+  const uint64_t earned_bytes = std::max(content_.credit_bytes(), ReleaseContent::kInitialCreditBytes) - ReleaseContent::kInitialCreditBytes;
+  const uint64_t bytes = earned_bytes / kGuessesPerCredit << std::min(miss_count, kMaxGuessDoublings);
   return std::bit_floor(std::min(bytes, kMaxAheadBytes));
+}
+
+// A renderer's tiles are clustered, so a second miss in a block predicts more. Under uniformly random reads it does not:
+// the credit then falls, and a block needs more misses.
+void ReleasePrefetcher::PrefetchDensePart(const ReleasedFile& file, uint64_t miss_offset) {
+  const uint64_t region_offset = miss_offset - miss_offset % kDenseRegionBytes;
+  MissCounts* counts = region_miss_counts_.Find({file.content, region_offset});
+  if (counts == nullptr) counts = &region_miss_counts_.Insert({file.content, region_offset}, {});
+  const uint32_t block_miss_count = ++(*counts)[(miss_offset - region_offset) / kDenseBlockBytes];
+  if (std::accumulate(counts->begin(), counts->end(), 0U) >= kMinRegionMissCount) {
+    content_.Prefetch(file, {region_offset, kDenseRegionBytes}, PrefetchKind::kNeighbor);
+  }
+  const uint64_t credit_quarters = 4 * content_.credit_bytes() / ReleaseContent::kInitialCreditBytes;
+  if (block_miss_count >= 5 - std::clamp<uint64_t>(credit_quarters, 1, 3)) {
+    content_.Prefetch(file, {miss_offset - miss_offset % kDenseBlockBytes, kDenseBlockBytes}, PrefetchKind::kNeighbor);
+  }
 }
 
 // Inode numbers follow the order of creation, and files that were written together tend to be read together.
@@ -97,19 +122,25 @@ void ReleasePrefetcher::PrefetchSiblings(const ReleasedFile& file, InodeId direc
   const uint32_t* previous_count = directory_miss_counts_.Find(key);
   const uint32_t miss_count = directory_miss_counts_.Insert(key, previous_count != nullptr ? *previous_count + 1 : 1);
   if (!is_small && miss_count < kMinDirectoryMissCount) return;
-  const uint64_t max_bytes = GetGuessBytes(miss_count - 1);
+  uint64_t max_bytes = GetGuessBytes(miss_count - 1);
+  if (max_bytes == 0 && (!is_small || miss_count == 1)) return;
 
   std::vector<const Attributes*> siblings;
   uint64_t total_bytes = 0;
   for (const auto& [name, cookie, attributes] : directories_.FindEntries(file.reader->view(), directory)) {
-    if (S_ISREG(attributes.mode) && (attributes.size <= kSmallFileBytes) == is_small && attributes.size <= max_bytes) {
+    if (S_ISREG(attributes.mode) && (attributes.size <= kSmallFileBytes) == is_small &&
+ (is_small || attributes.size <= max_bytes)) {
       siblings.push_back(&attributes);
       total_bytes += std::max<uint64_t>(attributes.size, kPageBytes);
     }
   }
   PrefetchKind kind = is_small ? PrefetchKind::kNeighbor : PrefetchKind::kBackground;
-  if (is_small && miss_count >= kMinDirectoryMissCount && miss_count * kMissCostBytes >= total_bytes) {
-    kind = PrefetchKind::kStream;
+  if (is_small) {
+    const bool is_dense = (miss_count - 1) * kDirectoryBytesPerMiss >= total_bytes;
+    max_bytes += is_dense ? total_bytes : (miss_count - 1) * kNearestSiblingBytesPerMiss;
+    if (content_.AreSitesBusy() && miss_count >= kMinDirectoryMissCount && miss_count * kMissCostBytes >= total_bytes) {
+      kind = PrefetchKind::kStream;
+    }
   }
   const auto nearest_end = siblings.begin() + std::min(siblings.size(), kMaxSiblingCount);
   std::ranges::partial_sort(siblings, nearest_end, {}, [&](const Attributes* sibling) {
@@ -118,7 +149,7 @@ void ReleasePrefetcher::PrefetchSiblings(const ReleasedFile& file, InodeId direc
   uint64_t bytes = 0;
   for (const Attributes* attributes : std::span(siblings.begin(), nearest_end)) {
     ReleasedFile sibling(file.reader, *attributes);
-    if (content_.Contains(sibling, {0, attributes->size})) continue;
+    if (sibling.content == file.content || content_.Contains(sibling, {0, attributes->size})) continue;
     if ((bytes += attributes->size) > max_bytes) break;
     content_.Prefetch(std::move(sibling), {0, attributes->size}, kind);
   }
@@ -172,15 +203,11 @@ auto ReleasePrefetcher::ResolveRegion(std::shared_ptr<ViewReader> reader, Region
 }
 
 Task<> ReleasePrefetcher::PrefetchRegions(std::vector<RegionUse> uses) {
-  // Advice may not use up the credit, because this host's own misses are the better evidence.
-  uint64_t remaining_bytes = content_.credit_bytes() / 2;
   for (RegionUse& use : uses) {
     const auto reader = readers_.find(use.region.volume);
     if (reader == readers_.end()) continue;
     auto target = co_await ResolveRegion(reader->second, std::move(use));
     if (!target || content_.Contains(target->first, target->second)) continue;
-    if (target->second.length > remaining_bytes) break;
-    remaining_bytes -= target->second.length;
     content_.Prefetch(std::move(target->first), target->second, PrefetchKind::kBackground);
   }
 }

@@ -1,6 +1,7 @@
 // Decides what a host fetches ahead from its releases (journal/cold-hosts.md):
 //   - the continuation of a sequential read;
-//   - after a miss, the surrounding part of the file, and its siblings;
+//   - after repeated misses, the rest of that part of the file, or of the directory's small files;
+//   - once reads have earned credit, the same after a first miss;
 //   - even from saturated servers, the rest of a file's region or a directory's small files that it reads densely;
 //   - what hosts with similar reads have read, as the site advises;
 //   - the new versions of the files that the host has read, from the time at which the site has staged them.
@@ -28,6 +29,11 @@ class ReleasePrefetcher {
     ByteRange stream;  // The latest run of contiguous reads.
   };
 
+  static constexpr uint64_t kDenseBlockBytes = 256 * kKiB;
+  static constexpr uint64_t kDenseRegionBytes = 2 * kMiB;
+  // Of one region, by block.
+  using MissCounts = std::array<uint32_t, kDenseRegionBytes / kDenseBlockBytes>;
+
   struct RegionUse {
     FileRegion region;
     ContentKey content;
@@ -35,6 +41,7 @@ class ReleasePrefetcher {
 
   FileState& GetFileState(const ReleasedFile& file, InodeId directory);
   uint64_t GetGuessBytes(uint32_t miss_count) const;
+  void PrefetchDensePart(const ReleasedFile& file, uint64_t miss_offset);
   void PrefetchSiblings(const ReleasedFile& file, InodeId directory);
   void RecordUse(RegionUse use);
 
@@ -51,6 +58,7 @@ class ReleasePrefetcher {
   ReleaseContent& content_;
   DirectoryCache& directories_;
   LruCache<ContentKey, FileState> files_;
+  LruCache<std::pair<ContentKey, uint64_t>, MissCounts> region_miss_counts_;
   LruCache<std::pair<VolumeId, InodeId>, uint32_t> directory_miss_counts_;
   // The newest snapshot that the host has read of each volume.
   std::map<VolumeId, std::shared_ptr<ViewReader>> readers_;
