@@ -9,7 +9,7 @@ import pytest
 from harness import run_rowan, wait_until
 from harness.network import count_tcp_bytes
 
-MIB = 1 << 20
+KIB, MIB = 1 << 10, 1 << 20
 
 
 class Show:
@@ -60,25 +60,43 @@ def show(create_cluster, fuse):
     return Show(create_cluster("--sites", 1))
 
 
-def test_one_miss_brings_small_siblings_and_nearby_tiles(show):
-    for index in range(40):
+def test_second_miss_brings_small_siblings_and_nearby_tiles(show):
+    for index in range(30):
         show.write(f"lib/python/package/{index}.py", 9000)
+    small_names = list(show.contents)
     show.write("wood.tx", 3 * MIB + 5)
+    content = show.contents["wood.tx"]
     host = show.publish_and_mount()
-    assert show.check(host, "lib/python/package/7.py")
-    with (host.path / "current/assets/wood.tx").open("rb") as texture:
-        assert os.pread(texture.fileno(), 100, MIB + 1) == show.contents["wood.tx"][MIB + 1:MIB + 101]
+    with (host.path / "current/assets/wood.tx").open("rb", buffering=0) as texture:
+        def check_range(offset, length):
+            return os.pread(texture.fileno(), length, offset) == content[offset:offset + length]
+
+        assert show.check(host, small_names[7]) and check_range(MIB + 1, 100)
+        wait_for_bytes(host, 0)
+        assert count_received_bytes(host) < 100 * KIB
+        assert show.check(host, small_names[20]) and check_range(MIB + 200 * KIB, 100)
+        wait_for_bytes(host, 30 * 9000 + 256 * KIB)
+        assert count_received_bytes(host) < 600 * KIB
+        assert show.check_without_sites(host.path / "releases/1/assets", *small_names)
+        os.posix_fadvise(texture.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        assert check_range(MIB, 256 * KIB)
+
+
+def test_successful_guesses_earn_the_siblings_of_large_files(show):
+    for index in range(40):
+        show.write(f"props/{index}/base.tx", 2 * MIB)
+    prop_names = list(show.contents)
+    skin_names = [f"skin/{1001 + index}.tx" for index in range(5)]
+    for name in skin_names:
+        show.write(name, 300 * KIB)
+    host = show.publish_and_mount()
+    for name in prop_names:
+        with (host.path / "current/assets" / name).open("rb", buffering=0) as texture:
+            for offset in random.sample(range(0, 2 * MIB, 16 * KIB), 128):
+                assert os.pread(texture.fileno(), 16 * KIB, offset) == show.contents[name][offset:offset + 16 * KIB]
+    assert show.check(host, *skin_names[:3])
     wait_for_bytes(host, sum(map(len, show.contents.values())))
-    assert show.check_without_sites(host.path / "releases/1/assets", *show.contents)
-
-
-def test_misses_in_several_large_files_bring_their_siblings(show):
-    for index in range(6):
-        show.write(f"skin/{1001 + index}.tx", MIB + index)
-    host = show.publish_and_mount()
-    assert show.check(host, *list(show.contents)[:3])
-    wait_for_bytes(host, 6 * MIB)
-    assert show.check_without_sites(host.path / "releases/1/assets", *show.contents)
+    assert show.check_without_sites(host.path / "releases/1/assets", *skin_names)
 
 
 def test_no_prefetch_fetches_only_what_is_read(show):
@@ -144,8 +162,11 @@ def test_useless_guesses_stop_at_the_credit(show):
     host = show.publish_and_mount("--disk-cache-size", 0)
     offsets = random.sample(range(0, file_bytes, stride), file_bytes // stride)
     with (host.path / "current/assets/volume.vdb").open("rb") as file:
-        assert all(os.pread(file.fileno(), 4096, offset) == bytes(4096) for offset in offsets)
-    assert count_received_bytes(host) < 270 * MIB
+        for offset in offsets:
+            # Each pair of misses suggests the rest of its block.
+            assert os.pread(file.fileno(), 4096, offset + 64 * KIB) == bytes(4096)
+            assert os.pread(file.fileno(), 4096, offset + 192 * KIB) == bytes(4096)
+    assert 5 * MIB < count_received_bytes(host) < 17 * MIB
 
 
 def test_warm_brings_a_tree_to_the_host(show):

@@ -125,7 +125,8 @@ def measure_task(cluster: Cluster, namespace: Namespace, task: str, variant: str
                         *TASKS[task](host.path / "current/assets", root, frame))
             seconds = time.monotonic() - start_time
             time.sleep(2)  # The guesses in progress count too, and the host reports its trace.
-            return [seconds, *(value - initial for value, initial in zip(read_counters(cluster, host), initial_counters))]
+            counters = read_counters(cluster, host)
+            return [seconds, *(value - initial for value, initial in zip(counters, initial_counters))]
         finally:
             host.stop()
 
@@ -150,7 +151,7 @@ def main() -> None:
         cluster.run("import", inputs, "assets", timeout=COMMAND_TIMEOUT)
         cluster.run("release", "publish", "assets", timeout=COMMAND_TIMEOUT)
         for task, frame, variant in itertools.product(arguments.only, range(1, 1 + arguments.runs),
-                                                      arguments.variant or ["", "--job", "--no-prefetch"]):
+                                                      arguments.variant or ["", "--no-prefetch"]):
             samples[task, variant].append(measure_task(cluster, namespace, task, variant, frame))
     print_row(["Task", "Variant", *COLUMNS])
     print("|---" * (2 + len(COLUMNS)) + "|")

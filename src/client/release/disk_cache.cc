@@ -133,7 +133,8 @@ PageMask DiskCache::FindPages(const ContentKey& content, uint64_t file_size, uin
   if (runtime_.Now() < read_resume_time_) return 0;
   PageMask pages = 0;
   const EntryKey end_key(content, block_offset + kMaskedBlockBytes);
-  for (auto entry = entries_.lower_bound({content, block_offset - std::min<uint64_t>(block_offset, kMaxEntryBytes - 1)});
+  for (auto entry =
+           entries_.lower_bound({content, block_offset - std::min<uint64_t>(block_offset, kMaxEntryBytes - 1)});
        entry != entries_.end() && entry->first < end_key; ++entry) {
     const uint64_t begin = std::max(entry->first.second, block_offset);
     const uint64_t end = entry->first.second + entry->second.length;

@@ -165,7 +165,9 @@ void ReleaseContent::AddCredit(uint64_t bytes) {
   if (!had_credit && HasCredit(PrefetchKind::kReplay)) queue_or_window_changed_.NotifyAll();
 }
 
-void ReleaseContent::RestoreInitialCredit() { AddCredit(kInitialCreditBytes - std::min(credit_bytes_, kInitialCreditBytes)); }
+void ReleaseContent::RestoreInitialCredit() {
+  AddCredit(kInitialCreditBytes - std::min(credit_bytes_, kInitialCreditBytes));
+}
 
 Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
   if (!disk_cache_.AcceptsInsertions()) co_return MakeError(ErrorCode::kNoSpace, "the disk cache is off or has failed");
@@ -320,8 +322,8 @@ Task<Result<BufferList>> ReleaseContent::FetchStream(PrefetchRequest request) {
 
 Task<Result<BufferList>> ReleaseContent::FetchFromGroup(ReleasedFile file, PrefetchRequest request, PrefetchKind kind) {
   const bool is_guess = kind != PrefetchKind::kStream;
-  Result<BufferList> data =
-      co_await cache_group_->Read(std::move(file), request.range, is_guess ? SharedReadKind::kGuess : SharedReadKind::kStream);
+  Result<BufferList> data = co_await cache_group_->Read(std::move(file), request.range,
+                                                        is_guess ? SharedReadKind::kGuess : SharedReadKind::kStream);
   if (data.code() != ErrorCode::kUnavailable || (is_guess && GetGuessTime() > runtime_.Now())) co_return data;
   co_return co_await FetchFromSite(std::move(request), kind);
 }

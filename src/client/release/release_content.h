@@ -47,7 +47,7 @@ Task<Result<BufferList>> ConcatenateReads(std::vector<Task<Result<BufferList>>> 
 class ReleaseContent {
  public:
   // What a host may waste before its reads have shown that guesses succeed (journal/cold-hosts.md).
-  static constexpr uint64_t kInitialCreditBytes = 16 * kMiB;
+  static constexpr uint64_t kInitialCreditBytes = 12 * kMiB;
 
   ReleaseContent(ServerPool& sites, DiskCache& disk_cache);
 
@@ -96,7 +96,8 @@ class ReleaseContent {
   struct Block {
     // Those that were read or prefetched. Some cache is likely to have them, so no prefetch fetches them again.
     PageMask fetched_pages = 0;
-    // By offset, and disjoint. A run stays until all of it is read, because it also earns credit when the disk cache serves it.
+    // By offset, and disjoint. A run stays until all of it is read, because it also earns credit when the disk cache
+    // serves it.
     absl::InlinedVector<std::shared_ptr<PageRun>, 1> runs;
   };
 
@@ -164,7 +165,7 @@ class ReleaseContent {
   PrefetchSources sources_{sites_, site_estimator_};
   std::optional<GatewayOverflow> overflow_;
   std::optional<GapFiller> gap_filler_;
-  uint64_t window_bytes_ = 0;  // The cost of the requests in flight.
+  uint64_t window_bytes_ = 0;          // The cost of the requests in flight.
   WaitQueue queue_or_window_changed_;  // Or the credit has grown.
   TaskGroup fetches_;
   TaskGroup queue_runner_;

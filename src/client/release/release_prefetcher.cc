@@ -14,10 +14,11 @@ constexpr size_t kMaxHistoryLength = 4096;
 constexpr uint64_t kSmallFileBytes = 128 * kKiB;
 constexpr uint64_t kMinStreamBytes = 512 * kKiB;
 constexpr uint64_t kMaxAheadBytes = 16 * kMiB;
-// A first miss risks this fraction of the earned credit, so guesses shrink as they fail, and grow again as they succeed.
+// A first miss risks this fraction of the earned credit, so guesses shrink as they fail, and grow again as they
+// succeed.
 constexpr uint64_t kGuessesPerCredit = 48;
 constexpr uint32_t kMaxGuessDoublings = 4;
-constexpr uint32_t kMinRegionMissCount = 12;
+constexpr uint32_t kMinRegionMissCount = 11;
 // Each miss in a directory after the first pays for this much of its small files if that covers all of them, and
 // otherwise for this much of the nearest.
 constexpr uint64_t kDirectoryBytesPerMiss = 384 * kKiB;
@@ -31,6 +32,14 @@ constexpr uint64_t kMissCostBytes = 64 * kKiB;
 constexpr size_t kMaxResolutionCount = 8;
 constexpr Duration kMinAdviceInterval = 25ms;
 constexpr Duration kMaxAdviceInterval = 3s;
+
+// A renderer's tiles are clustered, so a second miss in a block predicts more. Under uniformly random reads it does
+// not: the credit then falls, and the rest of it is kept for whole regions.
+uint32_t GetMinBlockMissCount(uint64_t credit_bytes) {
+  const uint64_t percent = 100 * credit_bytes / ReleaseContent::kInitialCreditBytes;
+  if (percent >= 80) return 2;
+  return percent >= 65 ? 3 : 5;
+}
 
 }  // namespace
 
@@ -94,13 +103,12 @@ ReleasePrefetcher::FileState& ReleasePrefetcher::GetFileState(const ReleasedFile
 }
 
 uint64_t ReleasePrefetcher::GetGuessBytes(uint32_t miss_count) const {
-  const uint64_t earned_bytes = std::max(content_.credit_bytes(), ReleaseContent::kInitialCreditBytes) - ReleaseContent::kInitialCreditBytes;
+  const uint64_t earned_bytes =
+      std::max(content_.credit_bytes(), ReleaseContent::kInitialCreditBytes) - ReleaseContent::kInitialCreditBytes;
   const uint64_t bytes = earned_bytes / kGuessesPerCredit << std::min(miss_count, kMaxGuessDoublings);
   return std::bit_floor(std::min(bytes, kMaxAheadBytes));
 }
 
-// A renderer's tiles are clustered, so a second miss in a block predicts more. Under uniformly random reads it does not:
-// the credit then falls, and a block needs more misses.
 void ReleasePrefetcher::PrefetchDensePart(const ReleasedFile& file, uint64_t miss_offset) {
   const uint64_t region_offset = miss_offset - miss_offset % kDenseRegionBytes;
   MissCounts* counts = region_miss_counts_.Find({file.content, region_offset});
@@ -109,8 +117,7 @@ void ReleasePrefetcher::PrefetchDensePart(const ReleasedFile& file, uint64_t mis
   if (std::accumulate(counts->begin(), counts->end(), 0U) >= kMinRegionMissCount) {
     content_.Prefetch(file, {region_offset, kDenseRegionBytes}, PrefetchKind::kNeighbor);
   }
-  const uint64_t credit_quarters = 4 * content_.credit_bytes() / ReleaseContent::kInitialCreditBytes;
-  if (block_miss_count >= 5 - std::clamp<uint64_t>(credit_quarters, 1, 3)) {
+  if (block_miss_count >= GetMinBlockMissCount(content_.credit_bytes())) {
     content_.Prefetch(file, {miss_offset - miss_offset % kDenseBlockBytes, kDenseBlockBytes}, PrefetchKind::kNeighbor);
   }
 }
@@ -129,7 +136,7 @@ void ReleasePrefetcher::PrefetchSiblings(const ReleasedFile& file, InodeId direc
   uint64_t total_bytes = 0;
   for (const auto& [name, cookie, attributes] : directories_.FindEntries(file.reader->view(), directory)) {
     if (S_ISREG(attributes.mode) && (attributes.size <= kSmallFileBytes) == is_small &&
- (is_small || attributes.size <= max_bytes)) {
+        (is_small || attributes.size <= max_bytes)) {
       siblings.push_back(&attributes);
       total_bytes += std::max<uint64_t>(attributes.size, kPageBytes);
     }
