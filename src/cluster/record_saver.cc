@@ -4,8 +4,12 @@ namespace rowan {
 
 RecordSaver::RecordSaver(Runtime& runtime, std::string path, Duration min_interval,
                          std::function<std::string()> encode_value, Method method)
-    : runtime_(runtime), path_(std::move(path)), min_interval_(min_interval), encode_value_(std::move(encode_value)) {
-  if (method == Method::kAlternate) alternating_record_.emplace(runtime_.disk(), path_);
+    : runtime_(runtime),
+      path_(std::move(path)),
+      min_interval_(min_interval),
+      encode_value_(std::move(encode_value)),
+      method_(method) {
+  if (method != Method::kReplace) alternating_record_.emplace(runtime_.disk(), path_);
 }
 
 void RecordSaver::ScheduleSave() {
@@ -24,13 +28,18 @@ Task<Status> RecordSaver::Flush() {
   co_return Status();
 }
 
+Task<Status> RecordSaver::SaveBytes(std::string bytes) {
+  if (!alternating_record_) co_return co_await SaveRecordBytes(runtime_.disk(), path_, std::move(bytes));
+  if (method_ == Method::kDuplicate) ROWAN_CO_RETURN_IF_ERROR(co_await alternating_record_->Save(bytes));
+  co_return co_await alternating_record_->Save(std::move(bytes));
+}
+
 Task<> RecordSaver::SaveWhileDirty() {
   while (saved_count_ < change_count_) {
     const TimePoint next_time = runtime_.Now() + min_interval_;
     const uint64_t change_count = change_count_;
     ++begun_save_count_;
-    const Status status = co_await (alternating_record_ ? alternating_record_->Save(encode_value_())
-                                                        : SaveRecordBytes(runtime_.disk(), path_, encode_value_()));
+    const Status status = co_await SaveBytes(encode_value_());
     if (status.ok()) saved_count_ = change_count;
     if (!status.ok() && status_.ok()) LogWarning("cannot save {:?}: {}", path_, status);
     status_ = status;

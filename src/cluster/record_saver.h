@@ -15,8 +15,14 @@ namespace rowan {
 
 class RecordSaver {
  public:
-  // kAlternate is for a value that is saved often, and whose previous value is better than none.
-  enum class Method : uint8_t { kReplace, kAlternate };
+  enum class Method : uint8_t {
+    kReplace,
+    // For a value that is saved often, and whose previous value is better than none.
+    kAlternate,
+    // Flushes both files of an AlternatingRecord in series, so that damage never restores a previous value. A loaded
+    // value has that property once it has been saved again.
+    kDuplicate,
+  };
 
   // After each save, the next one waits for `min_interval`, unless Flush asks for it. A failed save is repeated after
   // that interval.
@@ -43,11 +49,13 @@ class RecordSaver {
 
  private:
   Task<> SaveWhileDirty();
+  Task<Status> SaveBytes(std::string bytes);
 
   Runtime& runtime_;
   std::string path_;
   Duration min_interval_;
   std::function<std::string()> encode_value_;
+  Method method_;
   std::optional<AlternatingRecord> alternating_record_;
   // Counts of changes: all, those that Flush waits for, and those that are durable.
   uint64_t change_count_ = 0;

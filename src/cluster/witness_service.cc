@@ -14,10 +14,12 @@ WitnessService::WitnessService(Runtime& runtime, NodeId self, PositionObserver o
       observe_position_(std::move(observe_position)),
       saver_(
           runtime, kStatePath, kSaveRetryInterval, [this] { return EncodeToString(state_); },
-          RecordSaver::Method::kAlternate) {}
+          RecordSaver::Method::kDuplicate) {}
 
 Task<Status> WitnessService::Start(RpcServer& rpc_server) {
   ROWAN_CO_ASSIGN_OR_RETURN(state_, co_await saver_.Load<WitnessState>());
+  // After a crash or damage, only one copy may have this state.
+  if (state_.disk) saver_.ScheduleSave();
   rpc_server.Register(this, &WitnessService::HandleRequest);
   co_return Status();
 }

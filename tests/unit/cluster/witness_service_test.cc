@@ -1,6 +1,5 @@
 #include "cluster/witness_service.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "rpc/rpc_client.h"
@@ -28,9 +27,9 @@ class WitnessServiceTest : public testing::Test {
     EXPECT_TRUE(server.Listen("store:1").ok());
     co_await Future<Empty>().Get();
   }
-  Result<WitnessResponse> Call(Term term, LogPosition position = {}, NodeId receiver = kStore) {
+  Result<WitnessResponse> Call(Term term, LogPosition position = {}, NodeId receiver = kStore, Duration timeout = 1s) {
     RpcClient client(simulator_.runtime());
-    return simulator_.Run(client.Call("store:1", WitnessRequest{kShard, receiver, term, position}, 1s));
+    return simulator_.Run(client.Call("store:1", WitnessRequest{kShard, receiver, term, position}, timeout));
   }
 
   CommitPoint observed_point_;
@@ -53,9 +52,7 @@ TEST_F(WitnessServiceTest, EveryResponseSurvivesAPowerLoss) {
   }
 }
 
-// Known issue corrupt-witness.
 TEST_F(WitnessServiceTest, ADamagedRecordGivesNoOlderPositionUnderTheSameDiskId) {
-  int rollback_count = 0;
   uint64_t index = 0;
   // An odd and an even number of saves, so that the damaged copy is the newer one in at least one round.
   for (const int save_count : {3, 4, 3}) {
@@ -65,9 +62,34 @@ TEST_F(WitnessServiceTest, ADamagedRecordGivesNoOlderPositionUnderTheSameDiskId)
     ASSERT_TRUE(host_.CorruptDisk("witness-state.0"));
     StartStore();
     const WitnessResponse response = *Call(Term());
-    if (response.disk == last.disk && response.position != last.position) ++rollback_count;
+    EXPECT_EQ(response.disk, last.disk);
+    EXPECT_EQ(response.position, last.position);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
+}
+
+TEST_F(WitnessServiceTest, APositionFromAnInterruptedSaveSurvivesDamageOnceItHasBeenReported) {
+  const DiskId disk = Call(Term())->disk;
+  for (uint64_t index = 1; index < 200; ++index) {
+    // The request arrives, and the power fails at a varying point of its save.
+    std::ignore = Call(Term(1), {Term(1), LogIndex(index)}, kStore, /*timeout=*/index * 20us);
+    host_.CutPower();
+    StartStore();
+    const LogPosition position = Call(Term())->position;
+    host_.CutPower();
+    ASSERT_TRUE(host_.CorruptDisk(fmt::format("witness-state.{}", index % 2)));
+    StartStore();
+    const WitnessResponse response = *Call(Term());
+    ASSERT_EQ(response.disk, disk);
+    ASSERT_EQ(response.position, position);
+  }
+}
+
+TEST_F(WitnessServiceTest, RecordWithTwoDamagedCopiesGetsAnotherDiskId) {
+  const DiskId disk = Call(Term(3), kPosition)->disk;
+  host_.CutPower();
+  ASSERT_TRUE(host_.CorruptDisk("witness-state.0") && host_.CorruptDisk("witness-state.1"));
+  StartStore();
+  EXPECT_NE(Call(Term())->disk, disk);
 }
 
 TEST_F(WitnessServiceTest, VotesOncePerTermAndRefusesLowerTerms) {
