@@ -53,8 +53,8 @@ A quorum is all voters, or a majority of the voters and a majority of the witnes
   whenever a flush takes longer than the election timeout.
 - **`meta.ignore_witnesses`** exists because a group that has lost a voter and most witnesses for good cannot even commit their replacement.
 
-One thing was left: the id of a shard that never started is used again, and a witness may have a position of its first holder. That needs a
-leader that reached the stores and never the catalog, and only delays an election that lacks a voter before the new log has passed that position.
+The id of a shard that never started was at first used again, so a witness could have the term and position of its first holder. The catalog
+now keeps the highest removed id. A witness [flushes two copies](bugs/servers/corrupt-witness.md), which the measurements below precede.
 
 ## Measurements
 

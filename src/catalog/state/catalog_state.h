@@ -168,6 +168,8 @@ struct CatalogState {
   static constexpr size_t kBaseFieldCount = 7;
   // By move id. Like an AttemptId, that is a log index, so FinishCleanupCommand serves both. Feature version 4.
   std::map<LogIndex, MoveCleanup> move_cleanups;
+  // No id up to this one is assigned again, because witnesses keep a removed group's term. Feature version 5.
+  GroupId max_removed_group;
 };
 
 }  // namespace rowan

@@ -133,6 +133,10 @@ std::optional<TopologyChange> PlanUnstartedCellRemoval(const Topology& topology,
 
 Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState state) {
   ROWAN_ASSIGN_OR_RETURN(context.topology_change, PlanNodeStateChange(context.state.topology, name, state));
+  if (!context.state.topology.HasFeatureVersion(kFeatureVersion5)) return {};
+  for (const GroupId group : context.topology_change->removed_groups) {
+    context.state.max_removed_group = std::max(context.state.max_removed_group, group);
+  }
   return {};
 }
 
@@ -183,7 +187,7 @@ Status ApplyCommand(ApplyContext& context, const AddNodesCommand& command) {
   std::ranges::copy(change.nodes, std::back_inserter(all_nodes));
   ROWAN_RETURN_IF_ERROR(ValidateNodes(all_nodes));
 
-  GroupId next_group_id = topology.groups.rbegin()->first + 1;
+  GroupId next_group_id = std::max(topology.groups.rbegin()->first, context.state.max_removed_group) + 1;
   for (const auto& [cell, meta_servers] : GroupMetaServersByCell(change.nodes)) {
     ROWAN_ASSIGN_OR_RETURN(std::vector<GroupInfo> groups, AddMetaServers(topology, meta_servers, next_group_id));
     std::ranges::move(groups, std::back_inserter(change.groups));

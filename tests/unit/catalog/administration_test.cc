@@ -180,6 +180,23 @@ TEST(MetaServers, NewCellGetsShardsAndNewVolumes) {
   EXPECT_EQ(cluster.GetTopology().groups.at(group).cell, 1);
 }
 
+TEST(MetaServers, ShardIdsOfARemovedCellAreNotReused) {
+  TestCluster cluster;
+  std::set<GroupId> ids;
+  for (int round = 0; round < 2; ++round) {
+    std::vector<NodeInfo> nodes;
+    for (int index = 0; index < 3; ++index) {
+      nodes.emplace_back(MakeNode(0, fmt::format("unstarted-{}-{}", round, index), NodeKind::kMeta)).cell = 1;
+    }
+    ASSERT_THAT(cluster.Call(AddNodesRequest{.nodes = nodes}), IsOk());
+    for (const auto& [id, group] : cluster.GetTopology().groups) {
+      if (group.cell == 1) ids.insert(id);
+    }
+    ASSERT_THAT(cluster.Call(RemoveNodeRequest{.name = nodes.front().name}), IsOk());
+  }
+  EXPECT_EQ(ids.size(), 6);
+}
+
 TEST(Volumes, SpreadOverShardsAndRetriesAreIdempotent) {
   TestCluster cluster;
   std::set<GroupId> groups;
