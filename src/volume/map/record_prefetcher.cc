@@ -92,7 +92,8 @@ void RecordPrefetcher::PrefetchChunks(bool includes_objects) {
     if (includes_objects) {
       keys_.clear();
       for (const auto& [extent, volume] : extents) {
-        keys_.push_back(MakeVolumeKey(volume, VolumeTable::kObjects, extent->GetSource(volume).object));
+        keys_.push_back(
+            MakeVolumeKey(volume, VolumeTable::kObjects, extent->generation, extent->sequence, extent->placement));
       }
       cache_.Prefetch(keys_);
     }
