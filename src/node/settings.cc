@@ -37,7 +37,7 @@ void DivideCache(uint64_t cache_bytes, NodeConfig& node) {
   const uint64_t shard_count = std::max<uint64_t>(node.meta.catalog.shards_per_cell, node.catalog_members.size());
   const uint64_t group_bytes = cache_bytes / (shard_count + 1);
   node.meta.shard_state.cache_bytes = group_bytes / 2;
-  node.meta.raft.store.cache_bytes = group_bytes / 4;
+  node.meta.raft.store.cache_bytes = cache_bytes / 4;
 }
 
 Status ParseLogLevel(const std::string& name, LogLevel& level) {

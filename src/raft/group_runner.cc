@@ -15,7 +15,8 @@ constexpr Duration kMaxCheckpointDelay = 30s;
 GroupRunner::AppliedState::AppliedState(StateStore opened_store, const GroupConfig& config)
     : store(std::move(opened_store)),
       observed_store(*store.records),
-      cache(observed_store),
+      loaded_store(observed_store),
+      cache(loaded_store),
       machine(config.create_state_machine(cache)),
       applied(store.checkpoint.position) {}
 

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "raft/loaded_record_store.h"
 #include "raft/raft_core.h"
 #include "raft/raft_host.h"
 #include "raft/segmented_log.h"
@@ -49,7 +50,8 @@ class GroupRunner : public RaftGroup {
   GroupId id() const override { return config_.id; }
   StateMachine& state_machine() override { return *state_->machine; }
   Status GetStorageStatus() const override;
-  Task<Status> RunReads(std::function<void()> read) override;
+  Task<Status> RunBatchReads(size_t count, std::function<void(size_t index)> read) override;
+  Task<Status> RunOffLoop(std::function<Status()> work) override;
   Task<> PreloadRecords(std::function<void()> read) override;
   bool IsSpaceLow() const override;
   Term GetLeaderTerm() const override;
@@ -76,6 +78,7 @@ class GroupRunner : public RaftGroup {
 
     StateStore store;
     ObservedStore observed_store;
+    LoadedRecordStore loaded_store;
     WriteBehindStore cache;
     std::unique_ptr<StateMachine> machine;
     LogPosition applied;
@@ -103,7 +106,7 @@ class GroupRunner : public RaftGroup {
   Task<> WaitForAllVoters(LogIndex index);
   Task<> QueryObservers();
 
-  Task<Status> LoadRecords(std::vector<KeyValueRead> reads);
+  Task<Status> LoadRecords(std::vector<KeyValueRead> reads, LoadedRecords& records);
   Task<Status> FailOnLeadershipChange();
   bool IsDiskInUse();
   // Returns the index, at most `last_index`, up to which entries may be applied now. Starts to preload later ones.
@@ -165,6 +168,8 @@ class GroupRunner : public RaftGroup {
   // Records are preloaded until then.
   TimePoint disk_use_end_time_;
   LogIndex preloaded_index_;
+  // Counts the reads that reader threads have been given. It bounds the work that their completion brings to the loop.
+  Semaphore load_window_{4096};
   size_t pending_load_count_ = 0;
   Duration time_without_completed_load_{};
 

@@ -29,7 +29,14 @@ class RaftGroup {
   // Calls `read`, which may only read the state machine, again and again until it has found all its records in memory.
   // In between, other threads read the missing ones from the disk. Only the last call's results are valid, and the task
   // completes directly after it. Fails with kNotLeader if the leadership changes during a wait.
-  virtual Task<Status> RunReads(std::function<void()> read) = 0;
+  Task<Status> RunReads(std::function<void()> read) {
+    return RunBatchReads(1, [read = std::move(read)](size_t /*index*/) { read(); });
+  }
+  // As RunReads, for `count` independent reads, of which it repeats only those that have missed. The last calls of all
+  // indexes have read the present state.
+  virtual Task<Status> RunBatchReads(size_t count, std::function<void(size_t index)> read) = 0;
+  // As KeyValueStore::RunWithReads, for `work` on a snapshot of the state machine's store.
+  virtual Task<Status> RunOffLoop(std::function<Status()> work) = 0;
   // As RunReads, to prepare for code that cannot be repeated. It does nothing unless the disk was needed lately.
   virtual Task<> PreloadRecords(std::function<void()> read) = 0;
   // True on a leader that cannot commit without a member whose disk is nearly full. The caller then proposes only

@@ -1,6 +1,8 @@
 // How GroupRunner keeps its event loop from waiting for the state machine's disk reads (journal/group-loops.md).
 #include <absl/cleanup/cleanup.h>
 
+#include <span>
+
 #include "raft/group_runner.h"
 
 namespace rowan {
@@ -16,17 +18,39 @@ constexpr Duration kPreloadDuration = 1s;
 
 }  // namespace
 
-Task<Status> GroupRunner::RunReads(std::function<void()> read) {
+Task<Status> GroupRunner::RunBatchReads(size_t count, std::function<void(size_t index)> read) {
+  LoadedRecords records;
+  std::vector<size_t> missed_indexes;  // If it is empty, an attempt reads all indexes.
+  LogIndex read_position;              // Of the last such attempt.
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    std::vector<KeyValueRead> misses = state_->cache.RunWithoutDisk(read);
-    if (misses.empty()) co_return Status();
-    ROWAN_CO_RETURN_IF_ERROR(co_await RunUntilFirstCompletes(LoadRecords(std::move(misses)), FailOnLeadershipChange()));
+    const std::vector<size_t> indexes = std::exchange(missed_indexes, {});
+    if (indexes.empty()) read_position = state_->applied.index;
+    std::vector<KeyValueRead> misses;
+    state_->loaded_store.RunWithRecords(records, [&] {
+      for (size_t offset = 0; offset < (indexes.empty() ? count : indexes.size()); ++offset) {
+        const size_t index = indexes.empty() ? offset : indexes[offset];
+        std::vector<KeyValueRead> new_misses = state_->cache.RunWithoutDisk([&read, index] { read(index); });
+        if (!new_misses.empty()) missed_indexes.push_back(index);
+        std::ranges::move(new_misses, std::back_inserter(misses));
+      }
+    });
+    if (misses.empty() && (indexes.empty() || read_position == state_->applied.index)) {
+      co_return Status();
+    }
+    if (misses.empty()) continue;
+    if (missed_indexes.size() == count) missed_indexes.clear();
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await RunUntilFirstCompletes(LoadRecords(std::move(misses), records), FailOnLeadershipChange()));
   }
-  read();
+  for (size_t index = 0; index < count; ++index) read(index);
   co_return Status();
 }
 
-Task<Status> GroupRunner::LoadRecords(std::vector<KeyValueRead> reads) {
+Task<Status> GroupRunner::RunOffLoop(std::function<Status()> work) {
+  return state_->store.records->RunWithReads(std::move(work));
+}
+
+Task<Status> GroupRunner::LoadRecords(std::vector<KeyValueRead> reads, LoadedRecords& records) {
   disk_use_end_time_ = host_.runtime.Now() + kPreloadDuration;
   host_.runtime.metrics().GetValue("raft_background_reads_total") += reads.size();
   ++pending_load_count_;
@@ -35,10 +59,24 @@ Task<Status> GroupRunner::LoadRecords(std::vector<KeyValueRead> reads) {
     time_without_completed_load_ = {};
   };
   for (auto first = reads.begin(); first != reads.end();) {
-    const auto last = first + std::min(reads.end() - first, kMaxBatchReadCount);
-    co_await state_->store.records->LoadIntoCache({std::move_iterator(first), std::move_iterator(last)});
+    const std::span batch(first, std::min(reads.end() - first, kMaxBatchReadCount));
+    first += std::ssize(batch);
+    const Semaphore::Permit permit = co_await load_window_.Acquire(batch.size());
+    std::vector<std::string> keys;
+    std::vector<KeyValueRead> scans;
+    for (KeyValueRead& read : batch) {
+      read.scan_end ? scans.push_back(std::move(read)) : keys.push_back(std::move(read.key));
+    }
+    if (!scans.empty()) co_await state_->store.records->LoadIntoCache(std::move(scans));
+    if (!keys.empty()) {
+      state_->loaded_store.BeginLoad(records);
+      auto values = co_await state_->store.records->GetMany(keys);
+      for (size_t index = 0; index < keys.size(); ++index) {
+        // The last attempt meets an error again, and records it.
+        if (values[index].ok()) records.values.try_emplace(std::move(keys[index]), *std::move(values[index]));
+      }
+    }
     time_without_completed_load_ = {};
-    first = last;
   }
   co_return Status();
 }
@@ -50,7 +88,7 @@ Task<Status> GroupRunner::FailOnLeadershipChange() {
 }
 
 bool GroupRunner::IsDiskInUse() {
-  if (const uint64_t count = state_->observed_store.TakeBlockingReadCount(); count > 0) {
+  if (const uint64_t count = state_->loaded_store.TakeBlockingReadCount(); count > 0) {
     host_.runtime.metrics().GetValue("raft_blocking_reads_total") += count;
     disk_use_end_time_ = host_.runtime.Now() + kPreloadDuration;
   }

@@ -12,6 +12,7 @@
 #include "raft/raft_options.h"
 #include "raft/state_store.h"
 #include "rpc/rpc_client.h"
+#include "runtime/store_decorator.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -19,36 +20,16 @@ namespace rowan {
 class SnapshotSender;
 
 // The store as checkpoints see it: it tells the transfers in progress which keys each write has changed.
-class ObservedStore final : public KeyValueStore {
+class ObservedStore final : public StoreDecorator {
  public:
-  explicit ObservedStore(KeyValueStore& store) : store_(store) {}
+  using StoreDecorator::StoreDecorator;
 
-  Result<std::optional<std::string>> Get(std::string_view key) override {
-    Result<std::optional<std::string>> value = store_.GetCached(key);
-    if (value.code() != ErrorCode::kWouldBlock) return value;
-    ++blocking_read_count_;
-    return store_.Get(key);
-  }
-  // The calls of Get that have waited for the disk since the last call of this function.
-  uint64_t TakeBlockingReadCount() { return std::exchange(blocking_read_count_, 0); }
-  Result<std::optional<std::string>> GetCached(std::string_view key) override { return store_.GetCached(key); }
-  std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
-    return store_.ScanCached(begin, end);
-  }
-  std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
-    return store_.Scan(begin, end);
-  }
-  std::unique_ptr<KeyValueStore> CreateSnapshot() override { return store_.CreateSnapshot(); }
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override;
-  Task<Status> Sync() override { return store_.Sync(); }
-  Task<Status> RunWithWrites(std::function<Status()> work) override { return store_.RunWithWrites(std::move(work)); }
 
  private:
   friend class SnapshotSender;
 
-  KeyValueStore& store_;
   std::vector<SnapshotSender*> senders_;
-  uint64_t blocking_read_count_ = 0;
 };
 
 // One transfer. Apart from `changed_keys_`, the receiver's records below the cursor equal the store's.

@@ -36,7 +36,9 @@ StateStore MakePlaceholderStore();
 class StoreDirectory {
  public:
   StoreDirectory(Disk& disk, std::string directory, KeyValueStoreOptions options)
-      : disk_(disk), directory_(std::move(directory)), options_(options) {}
+      : disk_(disk), directory_(std::move(directory)), options_(options) {
+    options_.is_group_store = true;
+  }
 
   // The newest store that is complete and not known to be corrupt; otherwise the placeholder.
   Task<Result<StateStore>> OpenNewest();
@@ -55,7 +57,7 @@ class StoreDirectory {
 
   Disk& disk_;
   const std::string directory_;
-  const KeyValueStoreOptions options_;
+  KeyValueStoreOptions options_;
   uint64_t highest_generation_ = 0;
   uint64_t corrupt_generation_ = 0;
 };

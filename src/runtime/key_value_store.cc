@@ -49,6 +49,13 @@ class StoreCopy final : public ReadOnlyStore {
 
 }  // namespace
 
+Task<std::vector<Result<std::optional<std::string>>>> KeyValueStore::GetMany(std::vector<std::string> keys) {
+  std::vector<Result<std::optional<std::string>>> values;
+  values.reserve(keys.size());
+  for (const std::string& key : keys) values.push_back(Get(key));
+  co_return values;
+}
+
 std::unique_ptr<KeyValueStore> KeyValueStore::CreateSnapshot() { return std::make_unique<StoreCopy>(*Scan({}, {})); }
 
 }  // namespace rowan

@@ -1,4 +1,4 @@
-// An ordered map on disk (RocksDB). Reads are synchronous; writes and LoadIntoCache run off the event loop.
+// An ordered map on disk (RocksDB). Reads are synchronous; writes, GetMany and LoadIntoCache run off the event loop.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "runtime/task.h"
@@ -16,6 +17,9 @@ namespace rowan {
 
 struct KeyValueStoreOptions {
   size_t cache_bytes = 32 * kMiB;
+  // For the stores of Raft groups. All such stores of a process share one cache of `cache_bytes`, keep their indexes
+  // and filters in memory beside it, and compact on several threads (journal/uncached-queries.md).
+  bool is_group_store = false;
 };
 
 struct KeyValueUpdate {
@@ -40,6 +44,21 @@ class KeyValueIterator {
   virtual Status status() const = 0;
 };
 
+struct ExportedFile {
+  std::string name;
+  uint64_t size = 0;
+};
+
+// The files of a store at one time. A directory with copies of them opens as that store. It must be destroyed before
+// the store.
+class KeyValueExport {
+ public:
+  virtual ~KeyValueExport() = default;
+  virtual const std::vector<ExportedFile>& files() const = 0;
+  // Reads a range within a file. The read at `offset` 0 verifies the whole file, and returns kCorrupt for damage.
+  virtual Task<Result<Buffer>> Read(size_t file_index, uint64_t offset, size_t length) = 0;
+};
+
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
@@ -56,10 +75,18 @@ class KeyValueStore {
   // Makes `reads` concurrently, so that they will probably be cached. It ignores errors, which the next Get or Scan
   // meets again. The store may be destroyed while the task is suspended.
   virtual Task<> LoadIntoCache(std::vector<KeyValueRead> /*reads*/) { co_return; }
+  // As Get for each of `keys`, concurrently. Each value is the key's at some time during the call. The store may be
+  // destroyed while the task is suspended.
+  virtual Task<std::vector<Result<std::optional<std::string>>>> GetMany(std::vector<std::string> keys);
+  // As RunWithWrites, on a thread that no write or flush delays. Calls may run concurrently.
+  virtual Task<Status> RunWithReads(std::function<Status()> work) { co_return work(); }
 
   // Returns the present content as a read-only store, which any one thread at a time may read, and which must be
   // destroyed before this one. The default copies all of it.
   virtual std::unique_ptr<KeyValueStore> CreateSnapshot();
+  // Exports at least what the last successful Sync has made durable. It must not overlap a Write.
+  virtual Task<Result<std::unique_ptr<KeyValueExport>>> ExportFiles() { co_return MakeError(ErrorCode::kNotSupported); }
+  virtual uint64_t EstimateFileBytes() { return 0; }
 
   // Applies `updates` atomically, in call order. After a crash the store holds a prefix of the batches, which includes
   // every batch that completed before the last successful Sync began.

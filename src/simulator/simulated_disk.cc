@@ -1,9 +1,11 @@
 #include "simulator/simulated_disk.h"
 
+#include <array>
 #include <filesystem>
 #include <set>
 
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "runtime/synchronization.h"
 
 namespace rowan::simulator {
@@ -50,6 +52,37 @@ class SnapshotIterator final : public KeyValueIterator {
   std::string end_;
   Status status_;
   const PersistentMap::Entry* entry_ = nullptr;
+};
+
+// An export is a checksum and the encoding of all records, divided between these files.
+constexpr std::array<const char*, 2> kExportedFileNames{"first.part", "second.part"};
+
+std::string FormatChecksum(std::string_view bytes) { return fmt::format("{:016x}", ComputeChecksum(bytes)); }
+
+class SimulatedExport final : public KeyValueExport {
+ public:
+  SimulatedExport(KeyValueIterator& source, std::function<Task<Status>()> access_device)
+      : access_device_(std::move(access_device)) {
+    std::vector<std::pair<std::string, std::string>> records;
+    for (; source.is_valid(); source.Next()) records.emplace_back(source.key(), source.value());
+    status_ = source.status();
+    bytes_ = EncodeToString(records);
+    bytes_.insert(0, FormatChecksum(bytes_));
+    files_ = {{kExportedFileNames[0], bytes_.size() / 2}, {kExportedFileNames[1], (bytes_.size() + 1) / 2}};
+  }
+
+  const std::vector<ExportedFile>& files() const override { return files_; }
+  Task<Result<Buffer>> Read(size_t file_index, uint64_t offset, size_t length) override {
+    ROWAN_CO_RETURN_IF_ERROR(co_await access_device_());
+    ROWAN_CO_RETURN_IF_ERROR(status_);
+    co_return Buffer::Copy(std::string_view(bytes_).substr(file_index * files_[0].size + offset, length));
+  }
+
+ private:
+  std::function<Task<Status>()> access_device_;
+  Status status_;
+  std::string bytes_;
+  std::vector<ExportedFile> files_;
 };
 
 }  // namespace
@@ -149,6 +182,24 @@ class SimulatedDisk::SimulatedStore final : public KeyValueStore {
     for (KeyValueRead& read : reads) store.loaded_keys_->insert(std::move(read.key));
   }
 
+  // It reads first, so that a write can outdate the values before they are returned.
+  Task<std::vector<Result<std::optional<std::string>>>> GetMany(std::vector<std::string> keys) override {
+    SimulatedStore store = *this;
+    auto values = co_await store.KeyValueStore::GetMany(keys);
+    std::vector<KeyValueRead> reads;
+    reads.reserve(keys.size());
+    for (std::string& key : keys) reads.push_back({std::move(key)});
+    co_await store.LoadIntoCache(std::move(reads));
+    co_return values;
+  }
+
+  Task<Result<std::unique_ptr<KeyValueExport>>> ExportFiles() override {
+    co_return std::unique_ptr<KeyValueExport>(
+        std::make_unique<SimulatedExport>(*Scan({}, {}), [&disk = disk_] { return AccessDevice(disk); }));
+  }
+
+  uint64_t EstimateFileBytes() override { return contents_->GetUsedBytes(); }
+
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override {
     const SimulatedStore store = *this;
     const Semaphore::Permit permit = co_await store.write_mutex_->Acquire();
@@ -180,6 +231,10 @@ class SimulatedDisk::SimulatedStore final : public KeyValueStore {
   }
 
  private:
+  static Task<Status> AccessDevice(SimulatedDisk& disk) {
+    co_await disk.WaitForDevice();
+    co_return disk.DrawError();
+  }
   // One key in four needs the disk, unless it was loaded lately.
   bool IsCached(std::string_view key) const { return ComputeChecksum(key) % 4 != 0 || loaded_keys_->contains(key); }
   SimulatedDisk& disk_;
@@ -211,7 +266,27 @@ Task<Result<std::unique_ptr<File>>> SimulatedDisk::OpenFile(std::string path, Op
 Task<Result<std::unique_ptr<KeyValueStore>>> SimulatedDisk::OpenKeyValueStore(std::string path, KeyValueStoreOptions) {
   co_await WaitForDevice();
   ROWAN_CO_ASSIGN_OR_RETURN(auto contents, OpenContents<StoreContents>(path, OpenMode::kCreateIfMissing));
+  ROWAN_CO_RETURN_IF_ERROR(ImportFiles(NormalizePath(path), *contents));
   co_return std::unique_ptr<KeyValueStore>(std::make_unique<SimulatedStore>(*this, std::move(contents)));
+}
+
+Status SimulatedDisk::ImportFiles(const std::string& directory, StoreContents& store) {
+  std::string bytes;
+  for (const char* name : kExportedFileNames) {
+    const auto file = entries_.extract(GetDirectoryPrefix(directory) + name);
+    if (file.empty()) continue;
+    const auto& contents = std::get<FileContents>(*file.mapped()).current();
+    bytes += contents.Read(0, contents.size()).view();
+  }
+  if (bytes.empty()) return {};
+  const auto encoding = std::string_view(bytes).substr(std::min(bytes.size(), FormatChecksum({}).size()));
+  auto records = Decode<std::vector<std::pair<std::string, std::string>>>(encoding);
+  if (!bytes.starts_with(FormatChecksum(encoding)) || !records.ok()) return MakeCorruptionError();
+  std::vector<KeyValueUpdate> updates;
+  for (auto& [key, value] : *records) updates.push_back({std::move(key), std::move(value)});
+  store.Write(std::move(updates), scheduler_);
+  store.Sync(store.version());
+  return {};
 }
 
 SimulatedDisk::Entries SimulatedDisk::ExtractTree(const std::string& path) {

@@ -42,6 +42,8 @@ class SimulatedDisk final : public Disk {
   static uint64_t GetUsedBytes(const Contents& contents);
   template <typename T>
   Result<std::shared_ptr<T>> OpenContents(const std::string& path, OpenMode mode);
+  // Replaces the files of a KeyValueExport in `directory`, if there are any, by their records in `store`.
+  Status ImportFiles(const std::string& directory, StoreContents& store);
   // Removes and returns the entry at `path` and those below it.
   Entries ExtractTree(const std::string& path);
 

@@ -11,21 +11,30 @@ constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
 // Even at their longest encoding, they fit into one message.
 constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
 
-Result<std::vector<VersionedAnswer>> AnswerQueries(ShardState& state, const std::vector<ViewQuery>& queries) {
-  std::vector<VersionedAnswer> answers;
-  answers.reserve(queries.size());
-  state.queries().PrefetchAnswers(queries);
+size_t CountExtents(const VersionedAnswer& answer) {
+  const auto* map = answer.answer.ok() ? std::get_if<ExtentMap>(&*answer.answer) : nullptr;
+  return map != nullptr ? map->extents.size() : 0;
+}
+
+Task<Status> AnswerQueries(Shard& shard, const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
+  answers.resize(queries.size());
+  shard.state().queries().PrefetchAnswers(queries);
   size_t extent_count = 0;
-  for (const ViewQuery& query : queries) {
-    const Result<Answer>& answer = answers.emplace_back(state.queries().AnswerQuery(query)).answer;
-    // The gateway then splits the batch, or reads the range in pages.
-    if (answer.code() == ErrorCode::kTooLarge) return answer.status();
-    if (const auto* map = answer.ok() ? std::get_if<ExtentMap>(&*answer) : nullptr) extent_count += map->extents.size();
+  // The gateway then splits the batch, or reads the range in pages.
+  Status size_error;
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard.group().RunBatchReads(queries.size(), [&](size_t index) {
+    if (!size_error.ok()) return;
+    VersionedAnswer& answer = answers[index];
+    extent_count -= CountExtents(answer);
+    answer = shard.state().queries().AnswerQuery(queries[index]);
+    extent_count += CountExtents(answer);
+    if (answer.answer.code() == ErrorCode::kTooLarge) size_error = answer.answer.status();
     if (extent_count > kMaxExtentsPerBatch) {
-      return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
+      size_error = MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
     }
-  }
-  return answers;
+  }));
+  ROWAN_CO_RETURN_IF_ERROR(shard.CheckStorage());
+  co_return size_error;
 }
 
 // Without a `holder`, the leases are only offers. Returns true if any answer has got one.
@@ -85,9 +94,7 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
   const Term term = leadership_->term;
   if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
   ValidateResponse response;
-  ROWAN_CO_ASSIGN_OR_RETURN(response.answers, co_await shard_.RunQuery([&](ShardState& state) {
-    return AnswerQueries(state, request.queries);
-  }));
+  ROWAN_CO_RETURN_IF_ERROR(co_await AnswerQueries(shard_, request.queries, response.answers));
   if (shard_.group().GetLeaderTerm() != term) co_return shard_.group().MakeNotLeaderError();
 
   Leadership& leadership = *leadership_;

@@ -12,10 +12,13 @@
 #include <array>
 #include <cstdio>
 #include <cstring>
+#include <map>
+#include <mutex>
 
 #include "base/log.h"
 #include "runtime/posix/empty_ranges.h"
 #include "runtime/posix/requested_compaction.h"
+#include "runtime/posix/rocksdb_export.h"
 #include "runtime/posix/rocksdb_table.h"
 #include "runtime/posix/unreadable_pages.h"
 #include "runtime/posix/worker_pool.h"
@@ -25,6 +28,9 @@ namespace {
 
 constexpr Duration kFlushPollInterval = 2ms;
 constexpr size_t kMaxReaderThreadCount = 16;
+// A job costs two wake-ups, which are worth several reads from the page cache. Reads from the disk should overlap.
+constexpr size_t kMinJobCountPerLoad = 4;
+constexpr size_t kMaxKeysPerJob = 32;
 // How far LoadIntoCache follows a scan.
 constexpr size_t kScanReadAheadBytes = 32 * kKiB;
 // ScanCached leaves a longer run of tombstones to LoadIntoCache (journal/group-loops.md).
@@ -67,12 +73,26 @@ class ErrorLogger final : public rocksdb::Logger {
   }
 };
 
+std::shared_ptr<rocksdb::Cache> GetSharedBlockCache(size_t capacity_bytes) {
+  static std::mutex mutex;
+  static std::map<size_t, std::weak_ptr<rocksdb::Cache>> caches;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<rocksdb::Cache> cache = caches[capacity_bytes].lock();
+  // It has up to 64 shards, each with its own mutex.
+  if (cache == nullptr) caches[capacity_bytes] = cache = rocksdb::NewLRUCache(capacity_bytes);
+  return cache;
+}
+
 rocksdb::BlockBasedTableOptions MakeTableOptions(const KeyValueStoreOptions& store_options) {
   rocksdb::BlockBasedTableOptions options;
-  // One shard: only the loop and the background jobs use the cache.
-  options.block_cache = rocksdb::NewLRUCache(store_options.cache_bytes, /*num_shard_bits=*/0);
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
   options.checksum = rocksdb::kXXH3;
+  if (store_options.is_group_store) {
+    options.block_cache = GetSharedBlockCache(store_options.cache_bytes);
+    return options;
+  }
+  // One shard: only the loop and the background jobs use the cache.
+  options.block_cache = rocksdb::NewLRUCache(store_options.cache_bytes, /*num_shard_bits=*/0);
   // Indexes and filters count against the cache, in small partitions, so memory does not grow with the store.
   options.cache_index_and_filter_blocks = true;
   options.pin_l0_filter_and_index_blocks_in_cache = true;
@@ -98,6 +118,12 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
   options.level0_stop_writes_trigger = 44;
   options.target_file_size_base = 4 * kMiB;
   options.target_file_size_multiplier = 2;
+  // RocksDB's threads serve all stores of the process. Subcompactions would start threads later, and abort if they
+  // cannot.
+  if (store_options.is_group_store) {
+    options.max_background_compactions = 4;
+    options.max_background_flushes = 2;
+  }
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   // Scans step over deletions until a compaction drops them.
@@ -119,8 +145,6 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
 rocksdb::ReadOptions MakeReadOptions(rocksdb::ReadTier tier, const rocksdb::Snapshot* snapshot = nullptr) {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
-  // A snapshot is read once and whole, which would evict the records in use.
-  options.fill_cache = snapshot == nullptr;
   options.read_tier = tier;
   options.ignore_range_deletions = true;
   return options;
@@ -138,6 +162,8 @@ class RocksDbIterator final : public KeyValueIterator {
         max_range_id_(empty_ranges != nullptr ? empty_ranges->last_id() : 0),
         position_(begin) {
     rocksdb::ReadOptions options = MakeReadOptions(tier, snapshot);
+    // A snapshot is scanned once and whole, which would evict the records in use.
+    options.fill_cache = snapshot == nullptr;
     options.max_skippable_internal_keys = empty_ranges != nullptr ? kMaxSkippedKeyCount : 0;
     if (!end_.empty()) {
       options.iterate_upper_bound = &upper_bound_;
@@ -196,6 +222,13 @@ Result<std::optional<std::string>> GetValue(rocksdb::DB& database, const rocksdb
   return value;
 }
 
+// With a cache of its own, so that no cached block hides the file's. A missing table is no error.
+Status VerifyTable(const std::string& path) {
+  ROWAN_RETURN_IF_ERROR(CheckTableProperties(path));
+  const rocksdb::Status status = rocksdb::VerifySstFileChecksum(MakeOptions({.cache_bytes = kMiB}), {}, path);
+  return status.IsPathNotFound() ? Status() : ConvertStatus(status, path.substr(0, path.rfind('/')));
+}
+
 class RocksDbSnapshot final : public ReadOnlyStore {
  public:
   explicit RocksDbSnapshot(rocksdb::DB& database) : database_(database), snapshot_(&database) {}
@@ -244,6 +277,41 @@ class RocksDbStore final : public KeyValueStore {
                       [completion = completions.emplace_back()] { completion.Set(true); });
     }
     for (const Future<bool>& completion : completions) co_await completion.Get();
+  }
+
+  Task<std::vector<Result<std::optional<std::string>>>> GetMany(std::vector<std::string> keys) override {
+    struct Load {
+      std::vector<std::string> keys;
+      std::vector<Result<std::optional<std::string>>> values;
+    };
+    const size_t key_count = keys.size();
+    const auto load = std::make_shared<Load>(std::move(keys));
+    load->values.resize(key_count);
+    const size_t job_size = std::clamp<size_t>(key_count / kMinJobCountPerLoad, 1, kMaxKeysPerJob);
+    std::vector<Future<bool>> completions;
+    for (size_t begin = 0; begin < key_count; begin += job_size) {
+      readers_.Submit(
+          [this, load, begin, end = std::min(begin + job_size, key_count)] {
+            for (size_t index = begin; index < end; ++index) load->values[index] = Get(load->keys[index]);
+          },
+          [completion = completions.emplace_back()] { completion.Set(true); });
+    }
+    for (const Future<bool>& completion : completions) co_await completion.Get();
+    co_return std::move(load->values);
+  }
+
+  Task<Status> RunWithReads(std::function<Status()> work) override { return readers_.Run(std::move(work)); }
+
+  Task<Result<std::unique_ptr<KeyValueExport>>> ExportFiles() override {
+    ROWAN_CO_ASSIGN_OR_RETURN(RocksDbFiles files, co_await writer_.Run([this, export_id = ++export_count_] {
+      return LinkRocksDbFiles(*database_, export_id);
+    }));
+    co_return MakeRocksDbExport(std::move(files), readers_, VerifyTable);
+  }
+
+  uint64_t EstimateFileBytes() override {
+    uint64_t byte_count = 0;
+    return database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count) ? byte_count : 0;
   }
 
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override {
@@ -342,17 +410,15 @@ class RocksDbStore final : public KeyValueStore {
     if (unverified_tables_.empty()) return true;
     const std::string path = unverified_tables_.back().db_path + unverified_tables_.back().name;
     unverified_tables_.pop_back();
-    ROWAN_RETURN_IF_ERROR(CheckTableProperties(path));
-    // With a cache of its own, so that no cached block hides the file's.
-    const rocksdb::Status status = rocksdb::VerifySstFileChecksum(MakeOptions({.cache_bytes = kMiB}), {}, path);
     // A compaction may have replaced the table.
-    if (!status.IsPathNotFound()) ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
+    ROWAN_RETURN_IF_ERROR(VerifyTable(path));
     return unverified_tables_.empty();
   }
 
   const std::unique_ptr<rocksdb::DB> database_;
   const std::unique_ptr<RequestedCompaction> compaction_;
   std::vector<rocksdb::LiveFileMetaData> unverified_tables_;  // Of the current pass. Only `writer_` uses it.
+  uint64_t export_count_ = 0;
   std::mutex write_mutex_;
   EmptyRanges empty_ranges_;
   WorkerPool writer_;
@@ -372,6 +438,7 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const s
   for (const std::string& name : file_names) {
     if (name.ends_with(".sst")) ROWAN_RETURN_IF_ERROR(CheckTableProperties(fmt::format("{}/{}", directory, name)));
   }
+  RemoveRocksDbExports(directory, file_names);
   rocksdb::Options database_options = MakeOptions(options);
   auto compaction = std::make_unique<RequestedCompaction>(loop, directory, database_options);
   rocksdb::DB* database = nullptr;
