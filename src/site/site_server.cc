@@ -115,6 +115,9 @@ struct SiteServer::State {
       ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
       ROWAN_CO_RETURN_IF_ERROR(storage.CheckMapsAreVerified());
       const MapState state = storage.GetMapState(request.view);
+      if (request.accepts_relay && (state == MapState::kStaging || state == MapState::kStreaming)) {
+        co_return WaitForMapResponse{MapState::kRelaying};
+      }
       if (state == MapState::kComplete || (state == MapState::kStreaming && request.accepts_streaming) || !has_time) {
         co_return WaitForMapResponse{state, maps->replica_id()};
       }
@@ -133,10 +136,16 @@ struct SiteServer::State {
         ROWAN_CO_RETURN_IF_ERROR(CheckCanStage());
         continue;
       }
+      ++context.runtime.metrics().GetValue("site_difference_pages_total");
       Result<DifferencePage> page = maps->replica().ReadDifference(request.difference);
       ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
       co_return page;
     }
+  }
+
+  Task<Result<DifferencePage>> HandleRelayDifference(const PeerIdentity&, RelayDifferenceRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
+    co_return co_await storage.relay().ReadPage(request.difference);
   }
 
   Task<Result<Buffer>> HandleFetchObject(const PeerIdentity&, FetchObjectRequest request) {
@@ -198,6 +207,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);
+  server.Register(state_.get(), &State::HandleRelayDifference);
   server.Register(state_.get(), &State::HandleFetchObject);
   WorkerOptions worker_options = state_->options.workers;
   worker_options.crowded_link_count = kCrowdedLinkCount;

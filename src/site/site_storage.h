@@ -26,9 +26,10 @@ class SiteStorage {
   Result<VersionedAnswer> AnswerQuery(const ViewQuery& query);
   SitePayload& payload() { return *payload_; }
   ReadAdvisor& advisor() { return advisor_; }
-  // These three require that GetMaps succeeds.
+  // These four require that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
   Status CheckMapsAreVerified() const { return staging_->verifier.CheckIsVerified(); }
+  DifferenceRelay& relay() { return staging_->context.relay; }
   // Notified when a map grows or is complete, and when an object ceases to be pending.
   WaitQueue& transfer_advanced() { return transfer_advanced_; }
 

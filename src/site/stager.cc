@@ -164,6 +164,7 @@ Task<Status> Stager::StageRelease(Job& job, const Release& release, TimePoint pa
     const auto planned = plan.find(job.progress.release);
     if (planned == plan.end()) co_return MakeError(ErrorCode::kStale, "the release is retired");
     job.current_view = volume.view;
+    context_.transfer_advanced.NotifyAll();
     const std::vector<NodeId> sources = planned->second.sources;
     VolumeTransfer transfer(context_, volume.view, sources, job.progress, is_overdue);
     if (const Status status = co_await transfer.Run(); !status.ok()) {

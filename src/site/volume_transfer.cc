@@ -10,7 +10,6 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kShardTimeout = 5s;
 constexpr Duration kPeerTimeout = 20s;
 constexpr size_t kPendingPageSize = 1024;
 // The least that an object takes of the window, which thereby bounds the number of calls in flight too.
@@ -69,7 +68,9 @@ Task<std::optional<CursorSource>> VolumeTransfer::WaitForPeer() {
   const TimePoint deadline = context_.node.runtime.GetDeadline(options.peer_map_timeout);
   while (!peers_.empty()) {
     const Address peer = peers_.front();
-    const WaitForMapRequest request{view_, options.peer_wait_timeout, !replica_.HasSnapshot(view_) && !ChooseBase()};
+    const bool lacks_map = !replica_.HasSnapshot(view_);
+    const WaitForMapRequest request{view_, options.peer_wait_timeout, lacks_map && !ChooseBase(),
+                                    lacks_map && ChooseBase() && awaitable_peers_.contains(peer)};
     const Result<WaitForMapResponse> response =
         co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, SiteOptions::kPeerSilenceTimeout);
     if (!response.ok()) {
@@ -77,6 +78,8 @@ Task<std::optional<CursorSource>> VolumeTransfer::WaitForPeer() {
     } else if (response->state == MapState::kComplete ||
                (response->state == MapState::kStreaming && request.accepts_streaming)) {
       co_return CursorSource{.replica_id = response->replica_id};
+    } else if (response->state == MapState::kRelaying && request.accepts_relay) {
+      co_return CursorSource();
     } else if (response->state == MapState::kMissing) {
       DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is not staging the map"));
     } else if (context_.node.runtime.Now() >= deadline || !awaitable_peers_.contains(peer)) {
@@ -99,15 +102,19 @@ Task<Status> VolumeTransfer::LockAndPullMap() {
     volume_lock_ = co_await mutex.Acquire();
     if (replica_.HasSnapshot(view_)) co_return {};
 
-    if (source) {
-      const Status status = co_await PullMap(peer, *source);
-      if (status.ok() || !context_.maps.status().ok()) co_return status;
-      DropPeer(peer, status);
+    if (!source || !source->replica_id) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.node.cluster.FindVolume(view_.volume));
+      source = {.shard = volume.group};
+    }
+    context_.relay.SetSource(view_.volume, source->shard ? peer : Address());
+    const Status status = co_await PullMap(peer, *source);
+    if (status.code == ErrorCode::kVolumeMoved) context_.node.cluster.ForgetVolume(view_.volume);
+    if (!peer.empty()) {
+      // A peer that has relayed the pages knows their objects only once it has applied them too.
+      if ((status.ok() && !source->shard) || !context_.maps.status().ok()) co_return status;
+      if (!status.ok()) DropPeer(peer, status);
       continue;
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.node.cluster.FindVolume(view_.volume));
-    const Status status = co_await PullMap(peer, {.shard = volume.group});
-    if (status.code == ErrorCode::kVolumeMoved) context_.node.cluster.ForgetVolume(view_.volume);
     if (status.code == ErrorCode::kCorrupt && context_.maps.status().ok() && ChooseBase()) {
       needs_whole_map_ = true;
       continue;
@@ -164,7 +171,7 @@ Task<Status> VolumeTransfer::PullMap(Address peer, CursorSource source) {
 
 Task<Result<DifferencePage>> VolumeTransfer::ReadPage(const Address& peer, CursorSource source,
                                                       const ReadDifferenceRequest& request) {
-  if (peer.empty()) return context_.node.cluster.GetGroupClient(request.group).Call(request, kShardTimeout);
+  if (source.shard) return context_.relay.ReadPage(request);
   return context_.node.rpc_client.Call(peer, ReadPeerDifferenceRequest{source.replica_id, request}, kPeerTimeout,
                                        SiteOptions::kPeerSilenceTimeout);
 }
@@ -184,6 +191,7 @@ Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source
     if (added_objects_ && added_objects_->size() < kMaxAddedObjectCount) added_objects_->insert(object);
   }
   metrics_.GetValue("site_staged_records_total") += page.changes.size();
+  progress_.staged_record_count += page.changes.size();
   progress_.problem.clear();
   return context_.maps.status();
 }

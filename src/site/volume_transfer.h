@@ -10,6 +10,7 @@
 #include <functional>
 #include <map>
 
+#include "site/difference_relay.h"
 #include "site/map_store.h"
 #include "site/plan_follower.h"
 #include "site/rate_limiter.h"
@@ -33,6 +34,7 @@ struct StagingContext {
   Semaphore window{options.staging_window_bytes};
   // A volume has one partial snapshot and one set of pending objects, whichever channels contain it.
   std::map<VolumeId, Semaphore> volume_mutexes;
+  DifferenceRelay relay{node};
 };
 
 class VolumeTransfer {
@@ -49,12 +51,13 @@ class VolumeTransfer {
 
  private:
   // Drops peers until the first can send the map, and returns the identity of its maps; nullopt if none is left.
+  // The identity is empty if that peer relays the pages of the shard.
   Task<std::optional<CursorSource>> WaitForPeer();
   void DropPeer(const Address& peer, const Status& error);
   Task<Status> LockAndPullMap();
 
   Version ChooseBase();
-  // From the shard if `peer` is empty.
+  // If `source` is a shard, its pages come through `peer`, unless that is empty.
   Task<Status> PullMap(Address peer, CursorSource source);
   Task<Result<DifferencePage>> ReadPage(const Address& peer, CursorSource source, const ReadDifferenceRequest& request);
   Status ApplyPage(const DifferencePage& page, CursorSource source);

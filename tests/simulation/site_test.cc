@@ -137,6 +137,22 @@ class SiteTest : public testing::Test {
 
 void ThrottleStaging(SiteOptions& options) { options.staging_bytes_per_second = 2 * kFileBytes; }
 
+TEST_F(SiteTest, DifferenceIsComputedOnceForAllSites) {
+  constexpr size_t kFileCount = 100;
+  StartCluster(12);
+  WriteFiles(1);
+  Publish();
+  WriteFiles(kFileCount);
+  const uint64_t shard_page_count = cluster().GetMetric("shard_difference_pages_total");
+  const uint64_t site_page_count = cluster().GetMetric("site_difference_pages_total");
+  const ReleaseNumber number = Publish();
+  // The three records of each file fill 20 pages. The leader reads the first on its loop.
+  EXPECT_EQ(cluster().GetMetric("shard_difference_pages_total") - shard_page_count, 19);
+  EXPECT_EQ(cluster().GetMetric("site_difference_pages_total"), site_page_count);
+  EXPECT_EQ(cluster().GetMetric("site_source_failovers_total"), 0);
+  EXPECT_EQ(ExpectCurrentRelease("site-11", number), 0);
+}
+
 TEST_F(SiteTest, FortySitesTransferOnlyTheChangeAndTheStoresSendItTwice) {
   StartCluster(40);
   WriteFiles(50);

@@ -1,6 +1,7 @@
 #include "meta/shard/shard.h"
 
 #include "cluster/clock_poll.h"
+#include "meta/shard/difference_server.h"
 #include "meta/shard/released_layout.h"
 #include "raft/entry_encoding.h"
 #include "volume/map/keys.h"
@@ -10,11 +11,13 @@ namespace {
 
 constexpr Duration kMaxCheckWait = 1s;
 constexpr Duration kCheckPollInterval = 5ms;
+// A small difference thus needs no snapshot of the store.
+constexpr size_t kFirstPageRecordCount = 128;
 
 class ShardStateMachine final : public StateMachine {
  public:
   ShardStateMachine(GroupId group, WriteBehindStore& store, ShardStateOptions options)
-      : store_(store), state_(ShardState::Create(group, store, options)) {}
+      : store_(store), options_(options), state_(ShardState::Create(group, store, options)) {}
 
   std::any Apply(LogIndex index, const Buffer& encoded_command) override {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
@@ -42,6 +45,9 @@ class ShardStateMachine final : public StateMachine {
   bool FlushCachesPartly() override { return state_->FlushCachesPartly(); }
   ShardState& state() { return *state_; }
   MapChecks& map_checks() { return map_checks_; }
+  DifferenceServer& GetDifferenceServer(Runtime& runtime, RaftGroup& group) {
+    return differences_ ? *differences_ : differences_.emplace(runtime, group, store_, options_.page_record_count);
+  }
   bool AreReplicasCompared() {
     are_replicas_compared_ = are_replicas_compared_ || store_.Get(volume::Key(volume::Table::kReplicasCompared));
     return are_replicas_compared_;
@@ -52,8 +58,10 @@ class ShardStateMachine final : public StateMachine {
 
  private:
   WriteBehindStore& store_;
+  const ShardStateOptions options_;
   std::unique_ptr<ShardState> state_;
   MapChecks map_checks_{store_, *state_};
+  std::optional<DifferenceServer> differences_;
   bool are_replicas_compared_ = false;
 };
 
@@ -94,6 +102,18 @@ Task<Result<std::optional<MapSummary>>> Shard::PollMapCheck(uint64_t check_id) {
     ROWAN_CO_ASSIGN_OR_RETURN(std::optional<MapSummary> summary, map_checks().GetSummary(check_id));
     if (summary || runtime.Now() >= deadline) co_return summary;
   }
+}
+
+Task<Result<DifferencePage>> Shard::ReadDifference(ReadDifferenceRequest request) {
+  if (request.cursor.empty()) {
+    co_return co_await RunFreshQuery(
+        [&](ShardState& state) { return state.queries().ReadDifference(request, kFirstPageRecordCount); });
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await group_.ConfirmLeadership());
+  ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+  ROWAN_CO_ASSIGN_OR_RETURN(const volume::HistoryState* history, state().queries().FindDifferenceHistory(request));
+  auto& machine = static_cast<ShardStateMachine&>(group_.state_machine());
+  co_return co_await machine.GetDifferenceServer(context_.runtime, group_).ReadPage(request, *history);
 }
 
 Status Shard::CheckStorage() const {

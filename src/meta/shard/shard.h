@@ -64,6 +64,9 @@ class Shard {
     co_return co_await RunQuery(std::move(read));
   }
 
+  // As ShardQueries::ReadDifference on fresh state. Only a short first page is read on the loop.
+  Task<Result<DifferencePage>> ReadDifference(ReadDifferenceRequest request);
+
   // The time with which a period of retention is compared (cluster/clock_poll.h).
   Task<Result<WallTime>> GetExpiryTime();
 

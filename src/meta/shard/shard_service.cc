@@ -313,7 +313,7 @@ Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer
 Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                 ReadDifferenceRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ReadDifference(request); });
+  co_return co_await shard_.ReadDifference(std::move(request));
 }
 
 }  // namespace rowan

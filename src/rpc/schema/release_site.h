@@ -23,6 +23,9 @@ struct StagingProgress {
   uint64_t staged_bytes = 0;
   uint64_t total_bytes = 0;  // 0 while unknown.
   std::string problem;       // Why staging does not advance, if it does not.
+
+  static constexpr size_t kBaseFieldCount = 4;
+  uint64_t staged_record_count = 0;  // Of the maps, which precede the payload.
 };
 
 struct PlannedRelease {

@@ -48,6 +48,7 @@ enum class MapState : uint8_t {
   kStaging,  // The site is pulling the map, or waiting for a source that is, and its last attempt has not failed.
   kComplete,
   kStreaming,  // As kStaging, and the difference from the empty volume can be read while it arrives.
+  kRelaying,   // As kStaging, and the site answers RelayDifferenceRequest.
 };
 
 struct WaitForMapResponse {
@@ -64,6 +65,9 @@ struct WaitForMapRequest {
   View view;
   Duration max_wait{};
   bool accepts_streaming = false;  // Also returns at kStreaming.
+
+  static constexpr size_t kBaseFieldCount = 3;
+  bool accepts_relay = false;  // Returns kRelaying instead of waiting in kStaging or kStreaming.
 };
 
 // kStale unless the site's maps still have `replica_id`, at which alone the cursor is valid. In kStreaming, it waits up
@@ -73,6 +77,15 @@ struct ReadPeerDifferenceRequest {
   using Response = DifferencePage;
 
   uint64_t replica_id = 0;
+  ReadDifferenceRequest difference;
+};
+
+// Returns the shard's page, whose cursors are valid at the shard and at every site. The site passes the request on to
+// its own source, unless it has lately had that page.
+struct RelayDifferenceRequest {
+  static constexpr Method kMethod{613, "RelayDifference", Role::kServer};
+  using Response = DifferencePage;
+
   ReadDifferenceRequest difference;
 };
 

@@ -113,13 +113,18 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   return {version, std::move(answer)};
 }
 
-Result<DifferencePage> ShardQueries::ReadDifference(const ReadDifferenceRequest& request) {
+Result<const HistoryState*> ShardQueries::FindDifferenceHistory(const ReadDifferenceRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
-  RecordHistory& history = volume->map.history();
-  const Version base = request.base_snapshot;
-  const Version target = request.target_snapshot;
-  ROWAN_RETURN_IF_ERROR(CheckDifferenceSnapshots(history, base, target));
-  return ReadDifferencePage(history, base, target, request.cursor, shard_.options.page_record_count);
+  ROWAN_RETURN_IF_ERROR(
+      CheckDifferenceSnapshots(volume->map.history(), request.base_snapshot, request.target_snapshot));
+  return &volume->header.map.history;
+}
+
+Result<DifferencePage> ShardQueries::ReadDifference(const ReadDifferenceRequest& request, size_t max_count) {
+  ROWAN_RETURN_IF_ERROR(FindDifferenceHistory(request));
+  return ReadDifferencePage((*shard_.FindVolume(request.volume))->map.history(), request.base_snapshot,
+                            request.target_snapshot, request.cursor,
+                            std::min(max_count, shard_.options.page_record_count));
 }
 
 const std::map<NodeId, Generation>& ShardQueries::GetAttachments() { return shard_.header.lifecycle.generations; }

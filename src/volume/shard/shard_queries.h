@@ -41,6 +41,7 @@ struct HeldLease {
 
 namespace volume {
 
+struct HistoryState;
 struct LiveShard;
 
 // For a volume that the shard does not serve, a Result has the error of LiveShard::FindVolume, and a list is empty.
@@ -55,7 +56,10 @@ class ShardQueries {
   void TouchRecords(const Mutation& mutation);
   void TouchRecords(const CommitCommand& commit);
   VersionedAnswer AnswerQuery(const ViewQuery& query);
-  Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request);
+  // The page examines at most `max_count` records.
+  Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request, size_t max_count = SIZE_MAX);
+  // Returns the state of the volume's history, if that has the snapshots of `request`.
+  Result<const HistoryState*> FindDifferenceHistory(const ReadDifferenceRequest& request);
   Result<AuditPage> ListAuditRecords(const ListAuditRecordsRequest& request);
   // Whether an ExpireAuditRecords command for the volume `id` would drop a record at `time`.
   bool HasExpiredAuditRecords(VolumeId id, WallTime time);

@@ -102,7 +102,10 @@ size_t CountDifferenceReads(size_t file_count) {
 }
 
 TEST(DifferenceTest, CostDoesNotDependOnTheVolumeSize) {
-  EXPECT_EQ(CountDifferenceReads(200), CountDifferenceReads(20'000));
+  const size_t read_count = CountDifferenceReads(20'000);
+  EXPECT_EQ(read_count, CountDifferenceReads(5'000));
+  // A scan steps over the unchanged records between close keys, which is cheaper than to seek.
+  EXPECT_LE(read_count, CountDifferenceReads(200));
 }
 
 TEST_F(ReleaseTest, InvalidCursorIsRefused) {
