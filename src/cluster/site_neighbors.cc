@@ -1,7 +1,10 @@
 #include "cluster/site_neighbors.h"
 
+#include <algorithm>
+
 #include "cluster/slow_nodes.h"
 #include "rpc/schema/site_neighbors.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
