@@ -485,7 +485,7 @@ Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_
     co_await WaitUntil(runtime_, input_received_, runtime_.Now() + kSilenceCheckInterval);
     if (last_receive_time_ != receive_time) co_return true;
     silence += kSilenceCheckInterval;
-    if (has_unanswered_ping_ && silence == initial_silence + kLatePongDelay) {
+    if (has_unanswered_ping_ && silence == initial_silence + kLatePongDelay && HasLostSegments()) {
       context_.stall_times[address_] = runtime_.Now();
     }
     const Duration min_timeout = GetMinSilenceTimeout();
@@ -499,6 +499,14 @@ Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_
     }
   }
   co_return false;
+}
+
+// The kernel of a paused or busy server still acknowledges everything.
+bool ClientChannel::HasLostSegments() {
+  if (active_link_ == nullptr) return false;
+  const Connection& connection = active_link_->primary_connection();
+  const uint32_t count = connection.GetSegmentCounts().irregular_count;
+  return count > std::exchange(irregular_segment_count_, count) || connection.HasUnacknowledgedData();
 }
 
 void ClientChannel::SendPing() {

@@ -103,6 +103,8 @@ class ClientChannel final : private Link::Owner {
   Task<> MonitorLiveness(Link& link);
   // Fails calls as they reach their silence timeouts. Returns false if nothing arrives until `max_silence`.
   Task<bool> WaitForReceive(Duration initial_silence, Duration max_silence);
+  // Whether TCP has repaired a segment since the previous call, or waits for an acknowledgement.
+  bool HasLostSegments();
   bool IsPingUrgent() const;
   void SendPing();
 
@@ -157,6 +159,7 @@ class ClientChannel final : private Link::Owner {
   // Both describe what was sent since bytes last arrived.
   bool has_unanswered_frames_ = false;
   bool has_unanswered_ping_ = false;
+  uint32_t irregular_segment_count_ = 0;
   WaitQueue input_received_;
   WaitQueue frames_sent_;
 

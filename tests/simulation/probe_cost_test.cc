@@ -40,18 +40,21 @@ TEST_F(ProbeCostTest, ProbeListsNoServers) {
   EXPECT_EQ(list->gateways.size() + list->sites.size(), 0);
 }
 
-TEST_F(ProbeCostTest, OnePauseOfAGatewayCausesFewProbes) {
+TEST_F(ProbeCostTest, PausesOfAGatewayCauseFewProbes) {
   StartCluster();
   SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});
   TaskGroup load;
   load.Spawn(WriteRepeatedly(client, CreateWrittenFile(client, "texture")));
   cluster_->RunFor(1s);
   const uint64_t initial_count = cluster_->GetMetric(kListCountMetric);
-  GetHost("gateway-0").Pause(/*freezes_clock=*/false);
-  cluster_->RunFor(400ms);
-  GetHost("gateway-0").Resume();
-  cluster_->RunFor(5s);
-  EXPECT_LE(cluster_->GetMetric(kListCountMetric) - initial_count, 3);
+  constexpr int kPauseCount = 4;
+  for (int count = 0; count < kPauseCount; ++count) {
+    GetHost("gateway-0").Pause(/*freezes_clock=*/false);
+    cluster_->RunFor(400ms);
+    GetHost("gateway-0").Resume();
+    cluster_->RunFor(2s);
+  }
+  EXPECT_LE(cluster_->GetMetric(kListCountMetric) - initial_count, 3 * kPauseCount);
 }
 
 TEST_F(ProbeCostTest, HostsProbeFewSitesAndSpreadOverAll) {

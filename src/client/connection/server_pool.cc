@@ -45,7 +45,7 @@ constexpr Duration kMinHealthyDuration = 10s;
 // A server that runs in bursts is running when its reply arrives, so a probe follows after a random delay.
 constexpr Duration kMinSlownessProbeDelay = 50ms;
 constexpr Duration kSlownessProbeInterval = 500ms;
-// One stall is more likely a pause of the server, which all of its hosts see, than packet loss.
+// One stall may be a single burst at the server, which all of its hosts see.
 constexpr Duration kMaxRepeatedStallInterval = 10s;
 constexpr Duration kMinSuspectedSilence = 2 * RpcClientOptions::kPingInterval;
 
