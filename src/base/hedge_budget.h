@@ -3,16 +3,17 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 
 namespace rowan {
 
 class HedgeBudget {
  public:
   void RecordRead() { hedge_count_ = std::min(hedge_count_ + kHedgesPerRead, kMaxHedgeCount); }
-  // Returns false, and spends nothing, if less than one hedge is left.
-  bool TrySpendHedge() {
+  // For a hedge that makes `read_count` reads. Returns false, and spends nothing, if less than one is left.
+  bool TrySpendHedge(size_t read_count = 1) {
     if (hedge_count_ < 1) return false;
-    --hedge_count_;
+    hedge_count_ -= static_cast<double>(read_count);
     return true;
   }
 

@@ -71,7 +71,8 @@ Task<Result<BufferList>> HostService::HandleRead(const PeerIdentity& peer, ReadW
     concatenation.extents.push_back({concatenation.file_size, range});
     concatenation.file_size += range.length;
   }
-  co_return co_await ReadFileRange(context_.log, concatenation, {0, concatenation.file_size});
+  co_return co_await context_.reads.RunHostRead(
+      ReadFileRange(context_.log, concatenation, {0, concatenation.file_size}));
 }
 
 }  // namespace rowan

@@ -44,7 +44,7 @@ Task<Result<Buffer>> FetchObject(const StoreContext& context, ObjectId target, s
     const size_t read_count = next->object == target ? 1 : required_count - fragments.size();
     std::vector<Task<Result<Buffer>>> reads;
     for (auto asked = next; asked != sources.end() && reads.size() < read_count; ++asked) {
-      reads.push_back(context.CallPeer(asked->store, ReadBlocksRequest{asked->object, epoch, 0, kMaxObjectBlocks}));
+      reads.push_back(context.ReadForRepair(asked->store, {asked->object, epoch, 0, kMaxObjectBlocks}));
     }
     for (Result<Buffer>& blocks : co_await RunAll(std::move(reads))) {
       const auto& [store, object] = *next++;

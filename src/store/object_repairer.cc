@@ -93,7 +93,9 @@ Task<> ObjectRepairer::PullObject(ObjectSource source, bool is_referenced, [[may
   if (!target.ok()) co_return MergeStatus(result, target.status());
   const Result<std::vector<uint32_t>> sizes = co_await context_.log.GetObjectSizes({*target});
   if (sizes.ok() && sizes->front() > 0) co_return;  // Its put was in flight.
+  const TimePoint start_time = context_.runtime.Now();
   Result<Buffer> blocks = co_await FetchObject(context_, *target, source);
+  throttle_.RecordFetch(context_.runtime.Now() - start_time);
   if (blocks.ok()) co_return MergeStatus(result, co_await StoreBlocks(*target, *std::move(blocks)));
   // Waiting for an object that nobody can supply would block the group's repair for ever. `rowan fsck` reports it. But
   // too few fragments mean a loss only if the put has succeeded: otherwise the others may yet arrive.

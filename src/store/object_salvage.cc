@@ -12,7 +12,7 @@ Task<Result<Buffer>> ReadRows(const StoreContext& context, ObjectSource source, 
   const ReadBlocksRequest request{object, context.FindGroup(object.placement.group())->epoch, range.first, range.count};
   Result<Buffer> blocks =
       co_await (source.store == context.GetSelf() ? context.log.ReadBlocks(object, range.first, range.count)
-                                                  : context.CallPeer(source.store, request));
+                                                  : context.ReadForRepair(source.store, request));
   if (object.placement.is_coded()) {
     co_return blocks.ok() ? ExtractRows(object, rows, *blocks) : blocks;
   }

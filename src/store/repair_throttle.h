@@ -1,5 +1,6 @@
-// Limits how many objects a store restores at once. The limit follows the time that the disk takes to write them, so
-// repair uses a fast or idle disk fully, and leaves a slow or busy one to the puts.
+// Limits how many objects a store restores at once. The limit follows the times that the disk takes to write them and
+// the peers to supply them. So repair uses a fast or idle disk fully, leaves a slow or busy one to the puts, and keeps
+// the peers' queues short.
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
@@ -31,13 +32,19 @@ class RepairThrottle {
       }
     }
   }
-  void RecordWrite(Duration duration) {
-    concurrency_ =
-        std::clamp<size_t>(duration > kMaxWriteDuration ? concurrency_ * 3 / 4 : concurrency_ + 1, 1, max_concurrency_);
+  void RecordWrite(Duration duration) { AdjustConcurrency(duration > kMaxWriteDuration); }
+  // A slow fetch outweighs the fast write that follows it.
+  void RecordFetch(Duration duration) {
+    if (duration > kMaxFetchDuration) concurrency_ = std::max<size_t>(concurrency_ / 2, 1);
   }
 
  private:
   static constexpr Duration kMaxWriteDuration = 50ms;
+  static constexpr Duration kMaxFetchDuration = 1s;
+
+  void AdjustConcurrency(bool is_slow) {
+    concurrency_ = std::clamp<size_t>(is_slow ? concurrency_ * 3 / 4 : concurrency_ + 1, 1, max_concurrency_);
+  }
 
   const size_t max_concurrency_;
   size_t concurrency_ = 1;

@@ -22,10 +22,14 @@ Task<> ScrubObjects(const StoreContext& context, ObjectRepairer& repairer, Objec
     }
     if (objects->empty()) co_return;
     for (const auto& [object, size] : *objects) {
-      const TimePoint start_time = context.runtime.Now();
-      std::ignore = co_await repairer.ReadBlocks(object, 0, kMaxObjectBlocks);
-      accumulated_delay += ComputeScrubDelay(context.options, context.log.GetUsage().live_bytes, size,
-                                             context.runtime.Now() - start_time);
+      const auto read_object = [&]() -> Task<Result<Buffer>> {
+        const TimePoint start_time = context.runtime.Now();
+        Result<Buffer> blocks = co_await repairer.ReadBlocks(object, 0, kMaxObjectBlocks);
+        accumulated_delay += ComputeScrubDelay(context.options, context.log.GetUsage().live_bytes, size,
+                                               context.runtime.Now() - start_time);
+        co_return blocks;
+      };
+      std::ignore = co_await context.reads.RunBackgroundRead(BackgroundPriority::kScrub, read_object());
       if (accumulated_delay >= kMinSleep) co_await context.runtime.Sleep(std::exchange(accumulated_delay, {}));
     }
     context.runtime.metrics().GetValue("store_scrubbed_objects_total") += objects->size();

@@ -4,8 +4,10 @@
 #include "cluster/cluster_view.h"
 #include "payload/block_checksums.h"
 #include "payload/placement.h"
+#include "rpc/schema/repair_read.h"
 #include "runtime/synchronization.h"
 #include "store/change_tracker.h"
+#include "store/read_scheduler.h"
 #include "store/store_options.h"
 
 namespace rowan {
@@ -52,6 +54,12 @@ struct StoreContext : NodeContext {
     co_return co_await rpc_client.Call(node->address, request, kPeerTimeout, kPeerSilenceTimeout);
   }
 
+  Task<Result<Buffer>> ReadForRepair(NodeId peer, ReadBlocksRequest request) const {
+    if (!cluster.topology().HasFeatureVersion(kFeatureVersion5)) return CallPeer(peer, request);
+    const bool is_urgent = CountDownHolders(request.object.placement.group()) >= kParityFragmentCount;
+    return CallPeer(peer, ReadForRepairRequest{request, is_urgent});
+  }
+
   // As ObjectLog::ListObjects, without the sizes.
   Task<Result<std::vector<ObjectId>>> ListObjectIds(std::optional<ObjectId> after, size_t limit) const {
     ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, co_await log.ListObjects(after, limit));
@@ -64,6 +72,7 @@ struct StoreContext : NodeContext {
   const StoreOptions& options;
   ObjectLog& log;
   ChangeTracker& changes;
+  ReadScheduler& reads;
 };
 
 }  // namespace rowan

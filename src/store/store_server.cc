@@ -41,7 +41,7 @@ class StoreService {
                      &StoreService::InspectObjects, &StoreService::GetReplicaStates, &StoreService::ListBuckets,
                      &StoreService::ListBucketObjects, &StoreService::PullObjects, &StoreService::CollectGarbage,
                      &StoreService::GetStoreStatus, &StoreService::HandleRewrite,
-                     &StoreService::HandleListRecentBuckets);
+                     &StoreService::HandleListRecentBuckets, &StoreService::ReadForRepair);
     context_.cluster.SetReportFiller([this](NodeReport& report) { FillReport(report); });
     co_return Status();
   }
@@ -152,12 +152,24 @@ class StoreService {
   }
 
   Task<Result<Buffer>> ReadBlocks(const PeerIdentity&, ReadBlocksRequest request) {
+    return ReadAtPriority(request, std::nullopt);
+  }
+
+  Task<Result<Buffer>> ReadForRepair(const PeerIdentity&, ReadForRepairRequest request) {
+    return ReadAtPriority(request.read, request.is_urgent ? BackgroundPriority::kUrgent : BackgroundPriority::kRepair);
+  }
+
+  // Without `priority`, it is a host's read.
+  Task<Result<Buffer>> ReadAtPriority(ReadBlocksRequest request, std::optional<BackgroundPriority> priority) {
     ++read_count_;
     if (auto recent = context_.log.FindRecentBlocks(request.object, request.first_block, request.block_count)) {
       co_return *std::move(recent);
     }
     if (Buffer pending = FindPendingBlocks(request); !pending.empty()) co_return pending;
-    Result<Buffer> blocks = co_await repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
+    Task<Result<Buffer>> read = repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
+    Task<Result<Buffer>> scheduled_read = priority ? context_.reads.RunBackgroundRead(*priority, std::move(read))
+                                                   : context_.reads.RunHostRead(std::move(read));
+    Result<Buffer> blocks = co_await scheduled_read;
     if (blocks.code() == ErrorCode::kNotFound) {
       const PlacementGroup* group = context_.FindGroup(request.object.placement.group());
       if (group != nullptr && group->epoch > request.epoch) co_return MakeError(ErrorCode::kStaleEpoch);
@@ -183,9 +195,12 @@ class StoreService {
       if (sizes[index] == 0) continue;
       Status status;
       if (request.verifies_checksums) {
-        status = (co_await repairer_.ReadBlocks(request.objects[index], 0, kMaxObjectBlocks)).status();
+        // An administrator waits for the answer.
+        status = (co_await context_.reads.RunBackgroundRead(
+                      BackgroundPriority::kUrgent, repairer_.ReadBlocks(request.objects[index], 0, kMaxObjectBlocks)))
+                     .status();
       }
-      if (status.code == ErrorCode::kUnavailable) co_return status;
+      if (status.code == ErrorCode::kUnavailable || status.code == ErrorCode::kOverloaded) co_return status;
       if (status.code == ErrorCode::kNotFound) continue;
       copies[index] = {status.ok() ? CopyState::kPresent : CopyState::kCorrupt, sizes[index]};
     }
@@ -260,6 +275,7 @@ struct StoreServer::State {
   StoreOptions options;
   ChangeTracker changes;
   std::unique_ptr<ObjectLog> log;
+  ReadScheduler reads{context.runtime};
   std::optional<StoreService> service;
   SpaceReserve reserve{context.runtime, kLogDirectory, kReserveBytes};
   std::optional<WorkerGroup> workers;
@@ -289,7 +305,8 @@ Task<Status> StoreServer::Start() {
   ROWAN_CO_ASSIGN_OR_RETURN(state.log, std::move(log));
   state.tasks.Spawn(state.reserve.Maintain());
   ROWAN_CO_RETURN_IF_ERROR(
-      co_await state.service.emplace(StoreContext{state.context, state.options, *state.log, state.changes}).Start());
+      co_await state.service.emplace(StoreContext{state.context, state.options, *state.log, state.changes, state.reads})
+          .Start());
   // The log belongs to the main loop.
   state.workers.emplace(state.context, state.options.workers,
                         [](NodeContext, size_t) { return std::make_unique<ForwardingWorker>(); });

@@ -23,6 +23,12 @@ Task<Result<Buffer>> CodedRead::Run(std::optional<StartedCall> started_call) {
         FinishCall(calls_.emplace_back(Call{started_call->store, pieces_.front()}), std::move(started_call->response)));
   }
   if (co_await ReadDataFragments()) co_return AssembleBlocks();
+  // Decoding would multiply the load of stores that are all overloaded.
+  for (const Call& call : calls_) {
+    if (call.is_pending || call.rows.code() != ErrorCode::kOverloaded) continue;
+    if (hedges_.TryHedgeAfterRefusal(call.store, group_.data_fragment_count)) break;
+    co_return MakeError(ErrorCode::kUnavailable, "cannot read object {}: {}", request_.object, call.rows.status());
+  }
   co_return co_await ReadByDecoding();
 }
 
@@ -51,16 +57,55 @@ Task<bool> CodedRead::ReadDataFragments() {
     if (store) StartCall(store, piece);
   }
   if (calls_.size() < pieces_.size()) co_return false;
+  for (size_t index = 1; index < pieces_.size(); ++index) hedges_.RecordRead();
+  // Pieces in between cover all rows.
+  const size_t read_count = group_.data_fragment_count - (std::max<size_t>(pieces_.size(), 3) - 3);
+  const auto has_all_pieces = [this] { return HasAllPieces(); };
+  co_return failure_count_ == 0 && co_await WaitForCalls(has_all_pieces, start_time_, read_count);
+}
+
+Task<bool> CodedRead::WaitForCalls(absl::FunctionRef<bool()> is_done, TimePoint start_time, size_t read_count) {
   Runtime& runtime = context_.runtime;
-  for (TimePoint wait_time = start_time_; last_error_.ok() && !HasAllPieces();) {
+  const size_t initial_failure_count = failure_count_;
+  for (TimePoint wait_time = start_time; !is_done();) {
+    if (failure_count_ > initial_failure_count) co_return false;
     if (co_await WaitUntil(runtime, call_completed_, wait_time + options_.min_hedge_delay)) continue;
     co_await runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
-    for (const Call& call : calls_) {
-      if (call.is_pending && hedges_.TryHedge(call.store, start_time_, wait_time)) co_return false;
+    for (Call& call : calls_) {
+      if (!call.is_pending || call.is_hedged) continue;
+      call.is_hedged = hedges_.TryHedge(call.store, start_time, wait_time, read_count);
+      if (call.is_hedged) co_return false;
     }
     wait_time = runtime.Now();
   }
-  co_return last_error_.ok();
+  co_return true;
+}
+
+Task<bool> CodedRead::ReadFromEnoughHolders(IndexRange rows) {
+  const size_t member_count = group_.stores.size();
+  size_t source_count = 0;
+  absl::InlinedVector<std::pair<NodeId, uint32_t>, kMaxMemberCount> candidates;
+  for (size_t offset = 0; offset < member_count; ++offset) {
+    // The rotation spreads the reads over all members.
+    const auto index = static_cast<uint32_t>((request_.object.sequence + offset) % member_count);
+    bool is_source = false;
+    bool has_failed = false;
+    for (const Call& call : calls_) {
+      if (call.range.fragment_index != index) continue;
+      const bool is_good = call.is_pending ? !call.is_hedged : call.rows.ok();
+      is_source |= is_good && call.range.rows.Contains(rows);
+      has_failed |= !is_good;
+    }
+    source_count += is_source ? 1 : 0;
+    const NodeId store = is_source || has_failed ? NodeId() : health_.FindUsableHolder(group_, index);
+    if (store) candidates.emplace_back(store, index);
+  }
+  if (source_count + candidates.size() < group_.data_fragment_count) co_return false;
+  for (auto next = candidates.begin(); source_count < group_.data_fragment_count; ++source_count, ++next) {
+    StartCall(next->first, {next->second, rows});
+  }
+  const auto can_assemble = [&] { return HasAllPieces() || ListSources(rows).size() == group_.data_fragment_count; };
+  co_return co_await WaitForCalls(can_assemble, context_.runtime.Now(), /*read_count=*/1);
 }
 
 Task<Result<Buffer>> CodedRead::ReadByDecoding() {
@@ -72,6 +117,7 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
     end_row = std::max(end_row, piece.rows.GetEnd());
   }
   const IndexRange rows{first_row, end_row - first_row};
+  if (co_await ReadFromEnoughHolders(rows)) co_return AssembleBlocks();
   const TimePoint suspects_time = context_.runtime.Now() + options_.max_hedge_delay;
   for (const bool includes_suspects : {false, true}) {
     RequestFromAllHolders(rows, includes_suspects);
@@ -124,6 +170,7 @@ Task<> CodedRead::FinishCall(Call& call, Task<Result<Buffer>> response) {
   if (!call.rows.ok()) {
     health_.RecordFailure(call.store, call.rows.code());
     last_error_ = call.rows.status();
+    ++failure_count_;
   }
   call_completed_.NotifyAll();
 }

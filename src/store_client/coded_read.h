@@ -1,6 +1,9 @@
 // One read of a coded object in one epoch of its group. It asks only the stores of the data fragments that have the
-// range. If one fails or is slow, it asks the other members for the same rows, and decodes them from the first k.
+// range. If one fails or is slow, it asks k other members for the same rows, and decodes them. The remaining
+// members are asked only if one of those fails or is slow too.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <optional>
@@ -33,12 +36,17 @@ class CodedRead {
     FragmentRange range;
     bool is_pending = true;
     Result<Buffer> rows;
+    bool is_hedged = false;
   };
 
   Status SplitIntoPieces();
   // Returns false if the pieces have not all arrived, and the other members should be asked.
   Task<bool> ReadDataFragments();
   Task<Result<Buffer>> ReadByDecoding();
+  // Returns false if fewer than k sources of `rows` have arrived, and all holders should be asked.
+  Task<bool> ReadFromEnoughHolders(IndexRange rows);
+  // Returns true once `is_done` does, and false if a call fails or if one is to be hedged with `read_count` reads.
+  Task<bool> WaitForCalls(absl::FunctionRef<bool()> is_done, TimePoint start_time, size_t read_count);
   // Asks each holder for `rows`, unless an earlier call to it has failed or covers them.
   void RequestFromAllHolders(IndexRange rows, bool includes_suspects);
   void StartCall(NodeId store, FragmentRange range);
@@ -65,6 +73,7 @@ class CodedRead {
   absl::InlinedVector<FragmentRange, kMaxDataFragmentCount> pieces_;
   std::deque<Call> calls_;
   Status last_error_;
+  size_t failure_count_ = 0;
   WaitQueue call_completed_;
   TaskGroup tasks_;
 };

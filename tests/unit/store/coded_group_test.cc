@@ -54,6 +54,32 @@ TEST_P(CodedGroupTest, ShortReadAsksOneStoreAndADegradedOneOnlyForItsRows) {
   EXPECT_LT(SumMetric("rpc_bytes_sent_total") - initial_bytes, 8 * kEncodedBlockBytes);
 }
 
+TEST_P(CodedGroupTest, DegradedReadAsksOnlyAsManyStoresAsItNeeds) {
+  StartWithObjects(1);
+  GetStore(1).Kill();
+  ASSERT_TRUE(simulator_.Run(client_->ReadRange({sizes_.begin()->first, 5000, 100})).ok());
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(SumMetric("store_reads_total"), 4);
+}
+
+TEST_P(CodedGroupTest, OverdueReadsAtAllStoresDoNotMultiplyTheLoad) {
+  constexpr size_t kReadCount = 600;
+  StartWithObjects(kReadCount / 4);
+  simulator_.RunFor(10s);
+  for (uint64_t store = 1; store <= kMemberCount; ++store) GetStore(store).SetDiskStalled(true);
+  const uint64_t initial_count = SumMetric("store_reads_total");
+  const auto read_range = [&](ObjectRange range) -> Task<> { EXPECT_TRUE((co_await client_->ReadRange(range)).ok()); };
+  TaskGroup reads;
+  for (const auto& [object, size] : sizes_) {
+    for (uint32_t index = 0; index < 4; ++index) reads.Spawn(read_range({object, index * 28'672, 100}));
+  }
+  simulator_.RunFor(750ms);
+  for (uint64_t store = 1; store <= kMemberCount; ++store) GetStore(store).SetDiskStalled(false);
+  simulator_.RunFor(2s);
+  EXPECT_EQ(reads.size(), 0);
+  EXPECT_LT(SumMetric("store_reads_total") - initial_count, kReadCount * 5 / 4);
+}
+
 TEST_P(CodedGroupTest, RepairsAnObjectWithADifferentBadBlockOnEachOfThreeStores) {
   StartCluster();
   PutObjects(1, kMaxObjectBytes - 10000);
