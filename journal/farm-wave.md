@@ -15,3 +15,100 @@ The smallest cluster with those counts has 231 machines and 896 cores. A host ne
 | 60 | 4 | 2 stores and 2 gateways |
 | 40 | 3 | A site |
 | 128 | 4 | 50 hosts, each with a release mount and a mount of the shot volume |
+
+That is the farm's number of hosts and servers on about 60% of the cores that a run with one server per machine needs. The machines are VMs whose
+network is a tunnel in user space, and whose speed differs by up to a factor of two. Every figure is from one run.
+
+```sh
+tools/farm_wave.py mount farm ADDRESS --state-directory state --hosts-per-machine 50 --no-compositor-mounts \
+  --release-options='--disk-cache-size 300M' --mount-options='--cache-size 32M'
+tools/farm_wave.py run farm ADDRESS --state-directory state --start-at UNIX_SECONDS --duration 30 --overrun 25
+```
+
+A host starts one task after another for 30 s, on default mounts and without `release exec`. A publish begins after 3 s.
+
+## Commit 820dd316
+
+9,356 tasks were verified, with no wrong answer and no error. One machine, of whose CPU time 70% was stolen, had not reported after
+100 s; its 50 hosts are missing below, and nothing shows whether they were slow or stuck.
+
+### The time and the limit
+
+**90% of the machines had finished their first tasks after 52.9 s, and the last after 90.3 s. The limit is about 8 s.** The wave made 104 tasks/s
+until its last task ended, and about 300 from 30 to 45 s. The publish took 15.2 s.
+
+| Limit for the 9,356 tasks | How it is counted | Seconds |
+|---|---|---|
+| **The hosts' cores** | 74 tasks per 4 cores. A task needs 85 ms, which is the program on tmpfs plus TLS, checksums, copies and exchanges at their measured costs. It must move 28.7 MB, at the 12.5 ms per MB that the tunnel took here. | **8.2** |
+| The same without the tunnel's CPU time | | 1.6 |
+| The hosts' links | 23.4 MB in per task, at 500 MB/s per machine | 3.5 |
+| The links of sites and gateways | The same bytes, from 100 machines | 4.4 |
+| Round trips in series | Two tasks of 750 misses and 92 live exchanges, at 2.5 ms | 4.2 |
+| The stores' disks | 5.3 MB per task, at 500 MB/s on 60 machines | 1.7 |
+
+### Phases of the first task
+
+Seconds since the start of the wave; for the mounts, since their own start. A machine has finished when its last host has.
+
+| End of | Half of the hosts | 90% | Half of the machines | 90% | Last | Tail | Main call | Its p50, ms | p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| Both mounts | 2.8 | 3.7 | 3.4 | 4.4 | 6.7 | 2.3 | | | |
+| Small files | 5.1 | 8.9 | 7.1 | 10.8 | 42.4 | 31.6 | `stat` | 0.7 | 51 |
+| Texture headers: the cold start | 6.4 | 10.7 | 9.0 | 12.5 | 47.7 | 35.2 | `read` | 4.7 | 103 |
+| Tiles | 22.0 | 35.4 | 35.3 | 45.2 | 85.8 | 40.6 | `read` | 16 | 151 |
+| Geometry | 22.6 | 35.4 | 35.8 | 45.7 | 87.0 | 41.2 | `read` | 0.04 | 352 |
+| Live cache file | 23.6 | 36.5 | 36.5 | 46.6 | 87.6 | 41.1 | `open` | 252 | 2,550 |
+| Frame | 31.1 | 45.1 | 44.5 | 52.0 | 89.6 | 37.5 | `write` of 256 KiB | 226 | 1,040 |
+| Log | 31.1 | 45.1 | 44.9 | 52.2 | 89.7 | 37.5 | `write` | 111 | 554 |
+| Compositor | 35.4 | 48.3 | 47.7 | 52.9 | 90.3 | 37.5 | `read` | 12 | 1,141 |
+
+### What the machines did until 52.9 s
+
+Percent of the cores' time, from `/proc`. *Sending* is all CPU time outside Rowan and the tasks, nearly all of it the tunnel's. A thread that waits
+for a FUSE page counts as waiting for I/O, so the hosts' share of that is mostly a wait for a site.
+
+| Machines | Computing | Sending | Waiting for I/O | Idle | Stolen | Disk busy, % of the time | Busiest server thread | MB/s in; out |
+|---|---|---|---|---|---|---|---|---|
+| Hosts | 45: release mounts 28, live mounts 11, tasks 6 | 20 | 12 | 9 | 14 | 13 | | 57; 7 |
+| The last 12 of those | 44 | 4 | 6 | 2 | **44** | 24 | | 36; 3 |
+| Sites | 23 | 28 | 0 | 33 | 15 | 8 | **68** | 3; 140 |
+| Stores and gateways | 27: stores 15, gateways 12 | 27 | 1 | 26 | 19 | 22 | 31 | 43; 59 |
+| Meta servers | 10 | 16 | 0 | 70 | 5 | 9 | 69 at the leader | 2; 2 |
+
+The processes' times include some of the stolen time, which lowers *sending*, most of all for the last hosts.
+
+So the hosts were busy: some thread waited for a core during 65% of the time. When they were not, from 5 to 15 s, they waited for the one
+loop of their site, which had 78% of a core beside its tunnel. A host took 1.9 s of CPU and 3,470 packets per task, and received 41 MB for 23.
+
+**The last machines were slower ones.** A machine's end correlates with its stolen time (r = 0.79). The last three lost 50, 62 and 68%, and the 76
+that lost under 10% ended by 52.9 s. All had the same work, and nothing failed. Only a farm's scheduler could move their tasks.
+
+### What the profiles and logs show
+
+| Cost | Measurement |
+|---|---|
+| A release mount searches all of `/proc` for open files of the old release (`FindOpenReleases`) | 32% of a machine's cores in the run below. In this one, the release mounts went from 1.0 to 2.3 cores per machine after the activation, and no core was idle. 50 hosts per kernel multiply it by 50. |
+| Guesses at a saturated site | Sites sent 1.68 bytes per distinct byte |
+| A site with 3 cores has one loop | Page faults are 11% of it, and the sampling of its send queues 7% |
+| Hosts take their own delay for a store's silence, and fall back to gateways | Over 55,000 times "no data within 0.3 s", and 2,100 timeouts of connections, with 120 healthy stores. The round trip's median was 5 ms, and its maximum 130. |
+| Hosts leave servers that are no slower than the others | 1,969 gateways and 205 sites |
+
+Wrong guess: that the storms of mounting and of probes would come first. With bounded probes, all 12,800 mounts started within 7 s.
+
+### Small tasks in one directory, and the loss of the leader
+
+To load the servers instead of the hosts, the same cluster ran `--small-files 1 --textures 1 --frame-size 16K --directory-per wave` for 36 s.
+After 12 s the shard's leader and one machine with two stores and two gateways were killed. Five machines, which lost 26 to 45% of their
+CPU time, had not reported after 55 s.
+
+| | |
+|---|---|
+| Verified tasks; wrong answers; errors | 46,061; 0; 0 |
+| Tasks/s in each 5 s | 547, 1,608, 1,046, 1,654, 965, 690, 580, 1,377 |
+| p50 and p99 of a write, ms | 294, 906 |
+| Of a create; a rename; an open | 1,107, 5,234; 872, 3,758; 394, 3,691 |
+| The new leader | About 1 s after the kill |
+| The leader's loop; the round trip at a gateway | 55 to 70% of a core; 12 ms |
+
+Here the machines waited: each exchange with the leader took 200 to 300 ms, and no resource was full. The run does not show for what. The
+suspect is that a batch of commits is answered only when its slowest lease holder has. The leader's largest symbol, 12% of its loop, was the index of `RecordCache`.
