@@ -75,7 +75,7 @@ for a FUSE page counts as waiting for I/O, so the hosts' share of that is mostly
 | Stores and gateways | 27: stores 15, gateways 12 | 27 | 1 | 26 | 19 | 22 | 31 | 43; 59 |
 | Meta servers | 10 | 16 | 0 | 70 | 5 | 9 | 69 at the leader | 2; 2 |
 
-The processes' times include some of the stolen time, which lowers *sending*, most of all for the last hosts.
+The processes' times seem to include some of the stolen time, which lowers *sending*, most of all for the last hosts.
 
 So the hosts were busy: some thread waited for a core during 65% of the time. When they were not, from 5 to 15 s, they waited for the one
 loop of their site, which had 78% of a core beside its tunnel. A host took 1.9 s of CPU and 3,470 packets per task, and received 41 MB for 23.
