@@ -93,6 +93,8 @@ struct ClusterView::State : ReplicatedState {
   void IndexTopology();
   bool IsClusterStarting() const;
 
+  // A replica may have replicas of its own.
+  Task<> UpdateReplicas(const HeartbeatResponse& response, TimePoint send_time);
   Task<> UpdateReplica(uint64_t id, HeartbeatResponse response, TimePoint send_time);
   Task<> ForwardCommitPoints();
   LoadReport CreateLoadReport() const;
@@ -373,9 +375,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
     // The catalog waits for the acknowledgement of a version, and the report may depend on it.
     is_heartbeat_requested = true;
   }
-  TaskGroup updates;
-  for (const auto& [id, replica] : replicas) updates.Spawn(UpdateReplica(id, response, send_time));
-  co_await updates.Join();
+  co_await UpdateReplicas(response, send_time);
   co_return status;
 }
 
@@ -394,9 +394,16 @@ Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& respo
   return status;
 }
 
+Task<> ClusterView::State::UpdateReplicas(const HeartbeatResponse& response, TimePoint send_time) {
+  TaskGroup updates;
+  for (const auto& [id, replica] : replicas) updates.Spawn(UpdateReplica(id, response, send_time));
+  co_await updates.Join();
+}
+
 Task<> ClusterView::State::UpdateReplica(uint64_t id, HeartbeatResponse response, TimePoint send_time) {
   const auto apply = [response = std::move(response), send_time](State& replica) -> Task<Status> {
     const Status status = replica.ApplyHeartbeatResponse(response, send_time);
+    co_await replica.UpdateReplicas(response, send_time);
     co_await replica.runtime.WaitForEndOfTurn();  // Lets the tasks that wait for topology_changed run first.
     co_return status;
   };

@@ -22,7 +22,8 @@ constexpr uint64_t kBytesPerWorkUnit = 8 * kKiB;
 // One worker, on its own loop.
 class WorkerGroup::Member {
  public:
-  Member(NodeContext main, const WorkerFactory& create_worker) : context_(main), worker_(create_worker(main, 0)) {}
+  Member(NodeContext main, const WorkerFactory& create_worker, PeerFilter is_immovable)
+      : context_(main), worker_(create_worker(main, 0)), is_immovable_(std::move(is_immovable)) {}
   Member(Runtime& runtime, LoopContext::Seed seed, const WorkerFactory& create_worker, size_t index)
       : loop_context_(std::make_unique<LoopContext>(runtime, std::move(seed))),
         context_(loop_context_->Get()),
@@ -48,6 +49,7 @@ class WorkerGroup::Member {
       const auto request_work = static_cast<double>(link.request_count - initial.request_count);
       const double byte_work = static_cast<double>(link.byte_count - initial.byte_count) / kBytesPerWorkUnit;
       total_work += byte_work + request_work;
+      if (is_immovable_ && is_immovable_(link.peer)) continue;
       const double movable_work = counts_only_bulk ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
       load.links.push_back({link.link_id, movable_work, (byte_work + request_work) / seconds,
                             link.host_io_count > initial.host_io_count, link.pending_request_count});
@@ -74,25 +76,28 @@ class WorkerGroup::Member {
   const std::unique_ptr<LoopContext> loop_context_;
   const NodeContext context_;
   const std::unique_ptr<Worker> worker_;
+  const PeerFilter is_immovable_;
   // As of the previous MeasureLoad.
   TimePoint measurement_time_ = context_.runtime.Now();
   Duration busy_time_ = context_.runtime.GetBusyTime();
   absl::flat_hash_map<uint64_t, Traffic> traffic_by_link_;
 };
 
-WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerFactory create_worker)
+WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerFactory create_worker,
+                         PeerFilter stays_on_main_loop)
     : main_(main),
       create_worker_(std::move(create_worker)),
+      stays_on_main_loop_(std::move(stays_on_main_loop)),
       balancer_(options, main.runtime.GetCoreCount()),
       light_links_(options),
       spreads_short_requests_(ShouldSpreadShortRequests(options, main.runtime.GetCoreCount())),
-      main_member_(std::make_unique<Member>(main, create_worker_)),
+      main_member_(std::make_unique<Member>(main, create_worker_, stays_on_main_loop_)),
       main_receiver_(main.runtime, *main_member_),
       workers_{{0, {main_receiver_.remote(), main.rpc_server.remote()}}} {
   main.runtime.metrics().GetValue("node_active_workers") = 1;
   if (balancer_.max_count() == 1) return;
   main.rpc_server.SetConnectionRouter(
-      [this](const PeerIdentity&, const Hello& hello) { return RouteConnection(hello); });
+      [this](const PeerIdentity& peer, const Hello& hello) { return RouteConnection(peer, hello); });
   tasks_.Spawn(BalanceLoad());
 }
 
@@ -107,7 +112,8 @@ Task<> WorkerGroup::Drain() {
   co_await RunAll(std::move(drains));
 }
 
-std::optional<Remote<RpcServer>> WorkerGroup::RouteConnection(const Hello& hello) {
+std::optional<Remote<RpcServer>> WorkerGroup::RouteConnection(const PeerIdentity& peer, const Hello& hello) {
+  if (stays_on_main_loop_ && stays_on_main_loop_(peer)) return std::nullopt;
   const auto move = moves_.extract(hello.previous_link_id);
   if (move && move.mapped().source_index == kLightWorkerIndex) {
     light_links_.ExcludeLink(hello.link_id, main_.runtime.Now());

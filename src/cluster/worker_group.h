@@ -1,5 +1,5 @@
-// The workers of a gateway, site or store. A worker is an event loop with its own connections, to clients and to other
-// nodes. The main loop is the first one; the others start when the load first needs them, and later only sleep.
+// The workers of a gateway, site, store or shard. A worker is an event loop with its own connections, to clients and to
+// other nodes. The main loop is the first one; the others start when the load first needs them, and later only sleep.
 // An overloaded gateway or site has one more for its light links.
 //
 // A worker registers handlers for the frequent requests, and the others are forwarded to the main loop. All connections
@@ -37,8 +37,11 @@ class WorkerGroup {
   // Runs on the new worker's loop. What it refers to must outlive the group. `index` is 0 for the main loop.
   using WorkerFactory = std::function<std::unique_ptr<Worker>(NodeContext context, size_t index)>;
 
-  // The main loop must have registered its other handlers.
-  WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerFactory create_worker);
+  using PeerFilter = std::function<bool(const PeerIdentity& peer)>;
+
+  // The main loop must have registered its other handlers. `stays_on_main_loop` may be null, and runs on that loop.
+  WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerFactory create_worker,
+              PeerFilter stays_on_main_loop = nullptr);
   ~WorkerGroup();
 
   // For a planned stop. Every worker refuses new requests, returns its leases and finishes its requests in progress.
@@ -52,7 +55,7 @@ class WorkerGroup {
     Remote<RpcServer> server;
   };
 
-  std::optional<Remote<RpcServer>> RouteConnection(const Hello& hello);
+  std::optional<Remote<RpcServer>> RouteConnection(const PeerIdentity& peer, const Hello& hello);
   Task<> BalanceLoad();
   Task<> StartActiveWorkers();
   Task<bool> TryStartWorker(size_t index);
@@ -61,6 +64,7 @@ class WorkerGroup {
 
   const NodeContext main_;
   const WorkerFactory create_worker_;
+  const PeerFilter stays_on_main_loop_;
   WorkerBalancer balancer_;
   LightLinkSelector light_links_;
   const bool spreads_short_requests_;

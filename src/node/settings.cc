@@ -63,7 +63,7 @@ void ReadWorkerSettings(const ConfigTable& table, uint32_t machine_node_count, N
     table.Fail(fmt::format("max_workers {} is not between min_workers {} and {}", workers.max_count, workers.min_count,
                            kMaxWorkerCount));
   }
-  node.gateway.workers = node.site.workers = node.store.workers = workers;
+  node.gateway.workers = node.site.workers = node.store.workers = node.meta.shard.workers = workers;
 }
 
 // A shell has already removed the quotes of a string.

@@ -35,12 +35,12 @@ void QueueMeter::RecordDiskIo(size_t cost, Duration latency, TimePoint now) {
 
 Duration QueueMeter::GetQueueingDelay(TimePoint now) {
   AdvanceWindow(now);
-  return std::min(last_delay_, previous_delay_);
+  return std::max(std::min(last_delay_, previous_delay_), min_delay_);
 }
 
 double QueueMeter::GetUtilization(TimePoint now) {
   AdvanceWindow(now);
-  return (last_utilization_ + previous_utilization_) / 2;
+  return std::max((last_utilization_ + previous_utilization_) / 2, min_utilization_);
 }
 
 void QueueMeter::AdvanceWindow(TimePoint now) {

@@ -18,6 +18,11 @@ class QueueMeter {
   Duration GetQueueingDelay(TimePoint now);
   // The used share of the event loop or of the disk, whichever is higher, as the mean of the last two windows.
   double GetUtilization(TimePoint now);
+  // Neither of the two is then lower than these.
+  void SetMinimum(Duration queueing_delay, double utilization) {
+    min_delay_ = queueing_delay;
+    min_utilization_ = utilization;
+  }
 
  private:
   struct Window {
@@ -38,6 +43,8 @@ class QueueMeter {
   Duration previous_delay_{};
   double last_utilization_ = 0;
   double previous_utilization_ = 0;
+  Duration min_delay_{};
+  double min_utilization_ = 0;
   size_t unsampled_request_count_ = 0;
   TimePoint next_sample_time_;
   TaskGroup sampling_;

@@ -32,7 +32,9 @@ struct RpcServer::State {
   Task<Status> RunHandshake(NegotiatedConnection& accepted);
   // Null if this loop serves the connection's link.
   LinkRoute FindRoute(const NegotiatedConnection& accepted);
-  Task<> AdoptConnection(NegotiatedConnection accepted, LinkRoute route);
+  // Serves the connection here, or passes it to the loop of its link. `passed_routes` have led it to this loop.
+  Task<> RouteConnection(NegotiatedConnection accepted, std::vector<LinkRoute> passed_routes);
+  Task<> AdoptConnection(NegotiatedConnection accepted);
   ServerChannel* FindChannel(uint64_t link_id);
 
   ServerContext context;
@@ -81,13 +83,18 @@ Task<> RpcServer::State::ServeConnection(std::unique_ptr<Connection> connection,
     LogDebug("refused a connection: {}", status);
     co_return;
   }
+  co_await RouteConnection(std::move(accepted), {});
+}
+
+Task<> RpcServer::State::RouteConnection(NegotiatedConnection accepted, std::vector<LinkRoute> passed_routes) {
   const LinkRoute route = FindRoute(accepted);
-  if (!route) co_return co_await AdoptConnection(std::move(accepted), nullptr);
+  if (!route) co_return co_await AdoptConnection(std::move(accepted));
+  passed_routes.push_back(route);
   accepted.connection->Detach();
-  route->Post([accepted = std::move(accepted), route](RpcServer& server) mutable {
+  route->Post([accepted = std::move(accepted), passed_routes = std::move(passed_routes)](RpcServer& server) mutable {
     State& state = *server.state_;
     accepted.connection->Attach(state.context.runtime.network());
-    state.tasks.Spawn(state.AdoptConnection(std::move(accepted), route));
+    state.tasks.Spawn(state.RouteConnection(std::move(accepted), std::move(passed_routes)));
   });
 }
 
@@ -125,7 +132,7 @@ LinkRoute RpcServer::State::FindRoute(const NegotiatedConnection& accepted) {
   return route;
 }
 
-Task<> RpcServer::State::AdoptConnection(NegotiatedConnection accepted, [[maybe_unused]] LinkRoute route) {
+Task<> RpcServer::State::AdoptConnection(NegotiatedConnection accepted) {
   if (context.peers->IsRevoked(accepted.connection->peer())) co_return;  // Since the handshake.
   if (accepted.hello.is_bulk != 0) {
     if (ServerChannel* channel = FindChannel(accepted.hello.link_id)) {
@@ -213,6 +220,14 @@ Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {
 
 double RpcServer::GetUtilization() const {
   return state_->context.queue_meter.GetUtilization(state_->context.runtime.Now());
+}
+
+RpcServer::Load RpcServer::GetLoad() const {
+  return {state_->context.queue_meter.GetQueueingDelay(state_->context.runtime.Now()), GetUtilization()};
+}
+
+void RpcServer::SetDownstreamLoad(Load load) {
+  state_->context.queue_meter.SetMinimum(load.queueing_delay, load.utilization);
 }
 
 std::vector<RpcServer::LinkInfo> RpcServer::ListLinks() const {

@@ -27,7 +27,8 @@ class RpcServer {
  public:
   // `peer` outlives the returned task.
   using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
-  // Returns the server of another event loop that shall serve a new link, or nullopt to keep it.
+  // Returns the server of another event loop that shall serve a new link, or nullopt to keep it. That server's
+  // router may pass the link on.
   using ConnectionRouter = std::function<std::optional<Remote<RpcServer>>(const PeerIdentity&, const Hello&)>;
   using ReplySizeFunction = size_t (*)(const Buffer& request);
   // By link id and Lane.
@@ -42,6 +43,12 @@ class RpcServer {
     uint64_t host_io_count = 0;
     // The requests that are waiting or in progress now.
     size_t pending_request_count = 0;
+  };
+
+  // As in QueueMeter.
+  struct Load {
+    Duration queueing_delay{};
+    double utilization = 0;
   };
 
   explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});
@@ -75,6 +82,9 @@ class RpcServer {
   // For a node with several event loops, each of which has a server.
   Remote<RpcServer> remote() const;
   void SetConnectionRouter(ConnectionRouter router);
+  // A server announces to other servers the higher of its own load and that of the loop to which it forwards.
+  Load GetLoad() const;
+  void SetDownstreamLoad(Load load);
   std::vector<LinkInfo> ListLinks() const;
   // Asks a client to move to a new link, which passes the router again. Its calls in progress complete on the old one.
   void RequestReconnect(uint64_t link_id);

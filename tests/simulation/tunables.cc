@@ -126,6 +126,7 @@ void RandomizeTunables(NodeConfig& config, RandomSource& random) {
   RandomizeStore(config.store, random);
   RandomizeGateway(config.gateway, random);
   RandomizeSite(config.site, random);
+  RandomizeWorkers(config.meta.shard.workers, random);
 }
 
 }  // namespace rowan

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "cluster/worker_balancer.h"
 #include "lease/lease_authority.h"
 #include "volume/shard/shard_state.h"
 
@@ -22,9 +23,11 @@ struct ShardOptions {
   Duration recoding_age = 30min;
   // Between two comparisons of the replicas, in one term.
   Duration comparison_interval = 24h;
-  // Validations and commits per second, above which a leader has the gateways send fewer and larger batches.
+  // Validations and commits per second, above which one loop of a leader has the gateways send fewer and larger
+  // batches.
   uint32_t max_batch_rate = 20'000;
   LeaseOptions leases;
+  WorkerOptions workers;  // The shard's own loop and its query loops.
 };
 
 }  // namespace rowan

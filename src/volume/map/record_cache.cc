@@ -5,6 +5,7 @@ namespace {
 
 // Of the index, the clock and the allocator.
 constexpr size_t kEntryOverheadBytes = 48;
+constexpr size_t kCacheLineBytes = 64;
 
 }  // namespace
 
@@ -15,15 +16,17 @@ std::string CacheEntry::EncodeStamped() const {
   return encoder.TakeString();
 }
 
-std::vector<const CacheEntry*> RecordCache::Prefetch(std::span<const Key> keys) const {
+std::vector<const CacheEntry*> RecordCache::Prefetch(std::span<const Key> keys, size_t value_size) const {
   for (const Key& key : keys) index_.GetPartition(key.view()).prefetch(key.view());
   std::vector<const CacheEntry*> entries;
   entries.reserve(keys.size());
   for (const Key& key : keys) {
     const CacheEntry* entry = entries.emplace_back(FindInIndex(KeyProbe{key.view()}));
     if (entry == nullptr) continue;
-    __builtin_prefetch(entry);
-    __builtin_prefetch(entry + 1);  // The value.
+    const char* const bytes = reinterpret_cast<const char*>(entry);
+    const size_t size = sizeof(CacheEntry) + value_size;
+    for (size_t offset = 0; offset < size; offset += kCacheLineBytes) __builtin_prefetch(bytes + offset);
+    __builtin_prefetch(bytes + size - 1);
   }
   return entries;
 }
@@ -39,11 +42,26 @@ void RecordCache::Write(CacheEntry& entry) {
   UpdateCharge(entry);
   entry.exists() ? store_.Put(entry.key, entry.EncodeStamped()) : store_.Delete(entry.key);
   if (entry.dirty_index_ == CacheEntry::kClean) return;
-  CacheEntry* last = dirty_entries_.back();
-  dirty_entries_[entry.dirty_index_] = last;
-  last->dirty_index_ = entry.dirty_index_;
+  if (entry.dirty_index_ < deferred_count_) SwapDirtyEntries(entry.dirty_index_, --deferred_count_);
+  SwapDirtyEntries(entry.dirty_index_, dirty_entries_.size() - 1);
   dirty_entries_.pop_back();
   entry.dirty_index_ = CacheEntry::kClean;
+}
+
+void RecordCache::SwapDirtyEntries(size_t left_index, size_t right_index) {
+  std::swap(dirty_entries_[left_index], dirty_entries_[right_index]);
+  dirty_entries_[left_index]->dirty_index_ = left_index;
+  dirty_entries_[right_index]->dirty_index_ = right_index;
+}
+
+void RecordCache::FlushUrgent(bool (*is_urgent)(std::string_view key)) {
+  while (deferred_count_ < dirty_entries_.size()) {
+    if (CacheEntry& entry = *dirty_entries_[deferred_count_]; is_urgent(entry.key)) {
+      Write(entry);
+    } else {
+      ++deferred_count_;
+    }
+  }
 }
 
 bool RecordCache::Flush(size_t max_count) {

@@ -95,7 +95,8 @@ class RecordCache {
   }
 
   // Starts to move the entries of `keys` into the CPU's cache. Returns for each null or an entry that probably has it.
-  std::vector<const CacheEntry*> Prefetch(std::span<const Key> keys) const;
+  // `value_size` is the size of their type.
+  std::vector<const CacheEntry*> Prefetch(std::span<const Key> keys, size_t value_size = 1) const;
 
   // Call one of these after changing an entry. Write updates the store at once, and deletes an absent record.
   void MarkDirty(CacheEntry& entry);
@@ -118,6 +119,9 @@ class RecordCache {
   }
   // Writes up to `max_count` dirty entries. Returns true if some are left.
   bool Flush(size_t max_count = SIZE_MAX);
+  // Writes the dirty entries whose keys `is_urgent` accepts. It examines a rejected entry only once while that stays
+  // dirty, so every call must pass the same function.
+  void FlushUrgent(bool (*is_urgent)(std::string_view key));
   void Trim() {
     void_entries_.clear();
     while (total_bytes_ > capacity_bytes_) AdvanceClock();
@@ -153,6 +157,7 @@ class RecordCache {
     return entry;
   }
   CacheEntry& Insert(std::unique_ptr<CacheEntry> entry);
+  void SwapDirtyEntries(size_t left_index, size_t right_index);
   void AdvanceClock();
 
   WriteBehindStore& store_;
@@ -161,6 +166,7 @@ class RecordCache {
   std::deque<std::unique_ptr<CacheEntry>> clock_;
   PartitionedHashTable<absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual>> index_;
   std::vector<CacheEntry*> dirty_entries_;
+  size_t deferred_count_ = 0;  // FlushUrgent has rejected this many first elements of `dirty_entries_`.
   // Loaded after a miss of WriteBehindStore::RunWithoutDisk, and so never found again.
   std::vector<std::unique_ptr<CacheEntry>> void_entries_;
 };

@@ -1,12 +1,17 @@
 #include "volume/map/record_prefetcher.h"
 
+#include <cstddef>
+
 #include "volume/map/chunk.h"
 #include "volume/map/map_records.h"
+#include "volume/operations/sessions.h"
 
 namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxTargetCount = 1024;
+// The rest of an inode is about its writers.
+constexpr size_t kQueriedInodeBytes = offsetof(Inode, write_lease);
 
 }  // namespace
 
@@ -16,6 +21,8 @@ void RecordPrefetcher::PrefetchForQueries(std::span<const ViewQuery> queries) {
     if (extents != nullptr) AddChunk(query.view.volume, extents->inode, extents->range.offset);
   }
   PrefetchChunks(/*includes_objects=*/false);
+  for (const ViewQuery& query : queries) AddInode(query.view.volume, GetProperties(query.query).inode);
+  PrefetchInodes(kQueriedInodeBytes);
   for (const ViewQuery& query : queries) {
     const auto* lookup = std::get_if<LookupQuery>(&query.query);
     if (lookup != nullptr) AddEntry(query.view.volume, lookup->directory, lookup->name);
@@ -29,7 +36,41 @@ void RecordPrefetcher::PrefetchForMutations(std::span<const Mutation> mutations)
     if (write != nullptr) AddChunk(mutation.volume, write->inode, write->offset);
   }
   PrefetchChunks(/*includes_objects=*/true);
+  for (const Mutation& mutation : mutations) {
+    for (const OperationTarget& target : GetProperties(mutation.operation).targets)
+      AddInode(mutation.volume, target.inode);
+  }
+  PrefetchInodes(sizeof(Inode));
   PrefetchNames(mutations);
+  PrefetchSessions(mutations);
+}
+
+void RecordPrefetcher::PrefetchSessions(std::span<const Mutation> mutations) {
+  if (mutations.size() < 2) return;
+  for (const Mutation& mutation : mutations.first(std::min(mutations.size(), kMaxTargetCount))) {
+    keys_.push_back(MakeVolumeKey(mutation.volume, VolumeTable::kSessions, mutation.session));
+  }
+  const std::vector<const CacheEntry*> entries = cache_.Prefetch(keys_, sizeof(Session));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index] == nullptr || entries[index]->key.view() != keys_[index].view()) continue;
+    const auto& results = static_cast<const Cached<Session>*>(entries[index])->value.results;
+    if (results.empty()) continue;
+    // The mutation usually frees the oldest result. The node's links precede it.
+    const char* const oldest = reinterpret_cast<const char*>(&*results.begin());
+    __builtin_prefetch(oldest - sizeof(void*));
+    __builtin_prefetch(oldest + sizeof(*results.begin()) - 1);
+  }
+  keys_.clear();
+}
+
+void RecordPrefetcher::AddInode(VolumeId volume, InodeId inode) {
+  if (keys_.size() == kMaxTargetCount) return;
+  keys_.push_back(MakeVolumeKey(volume, VolumeTable::kLive, RecordKey{Inode::kKind, inode}));
+}
+
+void RecordPrefetcher::PrefetchInodes(size_t byte_count) {
+  if (keys_.size() > 1) cache_.Prefetch(keys_, byte_count);
+  keys_.clear();
 }
 
 void RecordPrefetcher::PrefetchNames(std::span<const Mutation> mutations) {
@@ -63,7 +104,7 @@ void RecordPrefetcher::PrefetchEntries() {
       const InodeId inode = static_cast<const Cached<Entry>*>(entry)->value.inode;
       inode_keys.push_back(MakeVolumeKey(targets_[index].volume, VolumeTable::kLive, RecordKey{Inode::kKind, inode}));
     }
-    cache_.Prefetch(inode_keys);
+    cache_.Prefetch(inode_keys, sizeof(Attributes));
   }
   keys_.clear();
   targets_.clear();

@@ -28,9 +28,12 @@ class RecordPrefetcher {
   // Each of these adds to `keys_`, unless that has as many as the CPU's cache can hold.
   void AddChunk(VolumeId volume, InodeId inode, uint64_t offset);
   void AddEntry(VolumeId volume, InodeId directory, std::string_view name);
+  void AddInode(VolumeId volume, InodeId inode);
   // Each of these empties `keys_`. An overwrite also needs the records of its extents' objects.
   void PrefetchChunks(bool includes_objects);
   void PrefetchEntries();
+  void PrefetchInodes(size_t byte_count);
+  void PrefetchSessions(std::span<const Mutation> mutations);
 
   RecordCache& cache_;
   std::vector<Key> keys_;

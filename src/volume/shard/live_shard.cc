@@ -89,6 +89,10 @@ void LiveShard::DeleteVolumeRecords(VolumeId id) {
 void LiveShard::FlushCaches() {
   cache.Flush();
   if (std::exchange(is_header_dirty, false)) store.Put(Key(Table::kShard), EncodeToString(header));
+  FlushVolumeHeaders();
+}
+
+void LiveShard::FlushVolumeHeaders() {
   for (auto& [id, volume] : volumes) {
     if (!std::exchange(volume.is_header_dirty, false)) continue;
     store.Put(volume.MakeKey(VolumeTable::kHeader), EncodeToString(volume.header));

@@ -49,6 +49,7 @@ struct LiveShard {
   void DeleteVolumeRecords(VolumeId id);
   // Writes the dirty records and headers to the store.
   void FlushCaches();
+  void FlushVolumeHeaders();
 
   const GroupId group;
   WriteBehindStore& store;

@@ -18,7 +18,34 @@ ShardState::ShardState(std::unique_ptr<volume::LiveShard> shard) : shard_(std::m
 
 ShardState::~ShardState() = default;
 
-std::any ShardState::Apply(const ShardCommand& command) { return volume::ApplyCommand(*shard_, command); }
+std::any ShardState::Apply(const ShardCommand& command) {
+  std::any result = volume::ApplyCommand(*shard_, command);
+  if (shard_->store.HasReplicas()) {
+    FlushReplicatedRecords();
+    shard_->store.Publish();
+  }
+  return result;
+}
+
+void ShardState::FlushReplicatedRecords() {
+  shard_->cache.FlushUrgent(ShardReplica::IsReplicated);
+  shard_->FlushVolumeHeaders();
+}
+
+std::unique_ptr<ShardReplica> ShardState::CreateReplica(size_t cache_bytes) {
+  FlushReplicatedRecords();
+  MapOptions options = shard_->options;
+  options.cache_bytes = cache_bytes;
+  return std::make_unique<ShardReplica>(shard_->group, shard_->store.CreateReplica(), options);
+}
+
+void ShardState::RecordStreamedSlices(std::span<const StreamedSlice> slices) {
+  for (const StreamedSlice& slice : slices) {
+    const auto found = shard_->volumes.find(slice.volume);
+    if (found != shard_->volumes.end())
+      found->second.compaction_hints.streamed_slices.Add(slice.inode, slice.chunk_index);
+  }
+}
 
 void ShardState::FlushCaches() { shard_->FlushCaches(); }
 

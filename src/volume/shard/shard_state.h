@@ -14,6 +14,7 @@
 #include "volume/shard/shard_garbage.h"
 #include "volume/shard/shard_migrations.h"
 #include "volume/shard/shard_queries.h"
+#include "volume/shard/shard_replica.h"
 
 namespace rowan {
 
@@ -26,11 +27,15 @@ class ShardState {
   explicit ShardState(std::unique_ptr<volume::LiveShard> shard);
   ~ShardState();
 
-  // Applies the next entry of the log: see ApplyCommand.
+  // Applies the next entry of the log: see ApplyCommand. The replicas have its changes when this returns.
   std::any Apply(const ShardCommand& command);
   // These two are as in StateMachine.
   void FlushCaches();
   bool FlushCachesPartly();
+
+  // While it exists, each Apply also writes the live records that it has changed to the store.
+  std::unique_ptr<ShardReplica> CreateReplica(size_t cache_bytes);
+  void RecordStreamedSlices(std::span<const StreamedSlice> slices);
 
   volume::ShardQueries queries() { return volume::ShardQueries(*shard_); }
   volume::ShardGarbage garbage() { return volume::ShardGarbage(*shard_); }
@@ -39,6 +44,8 @@ class ShardState {
   volume::ShardBackups backups() { return volume::ShardBackups(*shard_); }
 
  private:
+  void FlushReplicatedRecords();
+
   std::unique_ptr<volume::LiveShard> shard_;
 };
 

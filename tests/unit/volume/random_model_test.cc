@@ -143,6 +143,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
   RandomModelTest() {
     // The follower has another cache and never restarts, and must still end with the same records.
     shard_.on_command = [this](const ShardCommand& command) { follower_.state->Apply(command); };
+    if (GetParam() % 3 == 0) shard_.AddQueryReplica();
   }
 
   uint64_t DrawBelow(uint64_t limit) { return random_() % limit; }
@@ -524,6 +525,7 @@ TEST_P(RandomModelTest, ShardAndReplicasMatchTheModel) {
     RunStep();
   }
   CheckAllViews();
+  EXPECT_EQ(shard_.replica_answer_count > 0, shard_.query_replica != nullptr);
   CheckShardLeaksNothing();
   CheckReplicaLeaksNothing(site_);
   CheckReplicaLeaksNothing(peer_site_);

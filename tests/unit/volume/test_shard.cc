@@ -143,10 +143,28 @@ void TestShard::Reopen() {
   state.reset();
   disk.Reopen();
   state = ShardState::Create(kGroup, *disk.store, options);
+  if (query_replica) AddQueryReplica();
 }
 
 TestView TestShard::GetView(Version snapshot) {
-  return {[this](const ViewQuery& query) { return state->queries().AnswerQuery(query); }, snapshot};
+  const auto answer_query = [this](const ViewQuery& query) {
+    VersionedAnswer answer = state->queries().AnswerQuery(query);
+    if (query_replica) CompareWithQueryReplica(query, answer);
+    return answer;
+  };
+  return {answer_query, snapshot};
+}
+
+void TestShard::CompareWithQueryReplica(const ViewQuery& query, const VersionedAnswer& expected) {
+  constexpr size_t kAnswersPerCheckpoint = 500;
+  std::optional<VersionedAnswer> answer;
+  std::vector<StreamedSlice> slices;
+  ASSERT_TRUE(query_replica->Read([&] { answer = query_replica->TryAnswerQuery(query, slices); }));
+  if (!answer) return;
+  ASSERT_EQ(EncodeToString(*answer), EncodeToString(expected)) << "query type " << query.query.index();
+  if (++replica_answer_count % kAnswersPerCheckpoint == 0) {
+    ASSERT_EQ(Simulator(1).Run(disk.store->Checkpoint()), Status());
+  }
 }
 
 DifferenceFunction TestShard::GetDifferenceSource() {

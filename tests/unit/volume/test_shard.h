@@ -95,6 +95,8 @@ class TestShard {
   // Returns the number of entries that it took.
   size_t ReclaimAll();
   void Reopen();
+  // From now on, each view also asks a ShardReplica, and expects the same answers.
+  void AddQueryReplica() { query_replica = state->CreateReplica(/*cache_bytes=*/kMiB); }
 
   Version GetVersion() { return state->queries().GetVolumeSummary(kVolume)->version; }
   TestView GetView(Version snapshot = {});
@@ -111,6 +113,8 @@ class TestShard {
   MapOptions options;
   MemoryStore disk;
   std::unique_ptr<ShardState> state;
+  std::unique_ptr<ShardReplica> query_replica;
+  size_t replica_answer_count = 0;
   std::function<void(const ShardCommand&)> on_command;
   bool expects_whole_map = true;
   WallTime time{};
@@ -119,6 +123,9 @@ class TestShard {
   SessionId session;
   uint64_t last_sequence = 0;
   uint64_t last_object_sequence = 0;
+
+ private:
+  void CompareWithQueryReplica(const ViewQuery& query, const VersionedAnswer& expected);
 };
 
 class TestReplica {

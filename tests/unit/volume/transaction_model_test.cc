@@ -498,6 +498,7 @@ TEST_P(TransactionModelTest, ViewsMatchTheModelAndReplicasAgree) {
   // It has another cache size, never restarts and answers no query.
   TestShard replica;
   shard_.on_command = [&](const ShardCommand& command) { replica.state->Apply(command); };
+  if (GetParam() % 3 == 0) shard_.AddQueryReplica();
   constexpr int kStepCount = 2000;
   for (int step = 0; step < kStepCount && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
