@@ -38,6 +38,7 @@ Report = dict[str, Any]
 SYSTEMS: dict[str, type[Machine]] = {"rowan": RowanMachine, "moosefs": MooseFsMachine,
                                      "moosefs-cached": CachedMooseFsMachine}
 SAMPLE_INTERVAL_SECONDS = 0.5
+FAULTS = ("kill", "pause")
 MOUNTS_FILE_NAME = "mounts.json"
 
 
@@ -51,8 +52,10 @@ def declare_local_arguments(local: argparse.ArgumentParser) -> None:
                        help="what each server may send (default: 70, as for 160 hosts on a site with 700)")
     local.add_argument("--site-rate", type=float, metavar="MB_PER_SECOND", help="(default: --server-rate)")
     local.add_argument("--host-rate", type=float, default=100, metavar="MB_PER_SECOND", help="(default: 100)")
-    local.add_argument("--fault", choices=["kill-site", "pause-site", "kill-hosts", "pause-hosts"],
-                       help="of one site or a fifth of the hosts, after a third of the wave")
+    local.add_argument("--fault", action="append", default=[],
+                       choices=[f"{fault}-{target}" for fault in FAULTS for target in ("site", "rack", "hosts")],
+                       help="after a third of the wave, of one site, one server of each role, or a fifth of the hosts; "
+                            "may be repeated")
     local.add_argument("--data-directory", type=Path, default=Path("/dev/shm"), metavar="DIRECTORY",
                        help="needs about 12 GiB (default: /dev/shm)")
     local.add_argument("--log-directory", type=Path, metavar="DIRECTORY", help="keep all logs and reports here")
@@ -90,12 +93,12 @@ def parse_arguments() -> argparse.Namespace:
                           help="how much longer machines are measured, while the last tasks finish (default: 5)")
         step.add_argument("--tasks-per-host", type=int, default=1, metavar="COUNT", help="(default: 1)")
     run.add_argument("--start-at", type=int, required=True, metavar="UNIX_SECONDS")
-    for step in (mount, run):
+    for step in (mount, run, local):
         step.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT",
                           help="each has its own mounts; --release-options may contain its {address} and {index}")
         step.add_argument("--no-compositor-mounts", action="store_true",
                           help="read a host's frames through the shot mount of the machine's next host")
-    run.add_argument("--fault", choices=["kill", "pause"],
+    run.add_argument("--fault", choices=FAULTS,
                      help="of Rowan's processes in --state-directory, after a third of the wave")
     run.add_argument("--in-namespace", action="store_true", help="count the CPU time of this network namespace only")
     programs.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
@@ -222,7 +225,8 @@ def run_local_wave(variant: Variant, arguments: argparse.Namespace) -> Report:
               "sites": RoleSize(arguments.sites, arguments.site_rate or arguments.server_rate),
               "hosts": RoleSize(arguments.hosts, arguments.host_rate)}
     options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}"
-               for name in ("shape", "duration", "overrun", "tasks_per_host")]
+               for name in ("shape", "duration", "overrun", "tasks_per_host", "hosts_per_machine")]
+    options += ["--no-compositor-mounts"] * arguments.no_compositor_mounts
     for name in ("render", "mount", "release"):
         words = getattr(arguments, f"{name}_options") + variant.options.get(name, [])
         options.append(f"--{name}-options={' '.join(words)}")
@@ -234,9 +238,11 @@ def run_local_wave(variant: Variant, arguments: argparse.Namespace) -> Report:
         hosts = farm.addresses["hosts"]
         farm.run_step("prepare", {hosts[0]: [f"--shape={arguments.shape}",
                                              f"--assets-options={' '.join(arguments.assets_options)}"]})
-        fault, _, target = (arguments.fault or "").partition("-")
-        faulty_addresses = {"site": farm.addresses["sites"][:1], "hosts": hosts[4::5]}.get(target, [])
-        reports = farm.run_wave(options, {address: [f"--fault={fault}"] for address in faulty_addresses})
+        targets = {"site": farm.addresses["sites"][:1], "hosts": hosts[4::5],
+                   "rack": [addresses[0] for role, addresses in farm.addresses.items() if role != "hosts"]}
+        fault_options = {address: [f"--fault={fault}"] for fault, target in (key.split("-") for key in arguments.fault)
+                         for address in targets[target]}
+        reports = farm.run_wave(options, fault_options, len(hosts) * arguments.hosts_per_machine)
     return merge_reports(reports)
 
 

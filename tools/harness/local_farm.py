@@ -91,11 +91,12 @@ class LocalFarm:
             raise CommandError(f"failed steps: {', '.join(failed_names)}")
         return [path.read_text() for path in processes]
 
-    def run_wave(self, options: list[str], more_options_by_address: dict[str, list[str]]) -> list[dict[str, Any]]:
+    def run_wave(self, options: list[str], more_options_by_address: dict[str, list[str]],
+                 host_count: int) -> list[dict[str, Any]]:
         for role, size in self.sizes.items():
             for address in self.addresses[role]:
                 self.namespaces[address].limit_egress(size.megabytes_per_second)
-        mount_seconds = 12 + len(self.addresses["hosts"]) / 8
+        mount_seconds = 12 + min(host_count / 8, 30)
         options = [*options, "--in-namespace", f"--start-at={time.time() + mount_seconds:.0f}"]
         outputs = self.run_step("run", {address: options + more_options_by_address.get(address, [])
                                         for address in self.namespaces})
