@@ -293,6 +293,7 @@ Result<MirroredSettings> AdminHandlers::AnswerQuery(const GetMirroredSettingsReq
   ROWAN_ASSIGN_OR_RETURN(const auto channels, AnswerQuery(ListChannelsRequest()));
   MirroredSettings settings = SelectMirroredSettings(volume, replica_.state().topology.grants, channels);
   settings.catalog_index = replica_.group().GetStatus().applied_index;
+  settings.catalog_time = replica_.runtime().GetWallTime();
   return settings;
 }
 

@@ -39,9 +39,10 @@ struct MirroredSettings {
   WallTime read_time{};  // By the clock of the mirror process.
   // Applied in this order, no prefix gives more rights than the whole.
   std::vector<MirroredSetting> entries;
+  WallTime catalog_time{};  // By the clock of the source catalog's leader; set with `catalog_index`.
 };
 
-// A fresh read of the catalog's part: the grants, the releases and `catalog_index`. Feature version 5.
+// A fresh read of the catalog's part: the grants, the releases and the position. Feature version 5.
 struct GetMirroredSettingsRequest {
   static constexpr Method kMethod{802, "GetMirroredSettings", Role::kServer};
   using Response = MirroredSettings;
