@@ -8,6 +8,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxTick = 500ms;
+constexpr int kListingsPerTimeout = 12;
 constexpr Duration kPurgeInterval = 5min;
 
 }  // namespace
@@ -112,8 +113,11 @@ Task<> ExpiryMonitor::Run() {
       co_await ExpireVolumeSessions(volume, tick);
       co_await ExpireHold(volume, tick);
     }
-    std::erase_if(sessions_,
-                  [&](const auto& entry) { return !shard_.state().queries().GetVolumeSummary(entry.first).ok(); });
+    const auto is_gone = [&](const auto& entry) {
+      return !shard_.state().queries().GetVolumeSummary(entry.first).ok();
+    };
+    std::erase_if(sessions_, is_gone);
+    std::erase_if(listing_ages_, is_gone);
   }
 }
 
@@ -133,14 +137,23 @@ Task<> ExpiryMonitor::ExpireAttachments(Duration tick) {
   }
 }
 
+// Renewals and mutations name the sessions. So the store is scanned only before an expiry, and now and then for the
+// sessions that have been silent from their start.
 Task<> ExpiryMonitor::ExpireVolumeSessions(VolumeId volume, Duration tick) {
-  const std::map<SessionId, Version> open_sessions = shard_.state().queries().ListSessions(volume);
   std::map<SessionId, SessionState>& sessions = sessions_[volume];
+  const auto [listing_age, is_first_tick] = listing_ages_.try_emplace(volume);
+  bool needs_listing = is_first_tick || (listing_age->second += tick) >= options_.session_timeout / kListingsPerTimeout;
+  for (auto& [id, session] : sessions) {
+    session.silence += tick;
+    needs_listing |= session.is_expiring || session.silence > options_.session_timeout;
+  }
+  if (!needs_listing) co_return;
+  listing_age->second = {};
+  const std::map<SessionId, Version> open_sessions = shard_.state().queries().ListSessions(volume);
   std::erase_if(sessions, [&](const auto& entry) { return !open_sessions.contains(entry.first); });
   ExpireSessions command{volume};
   for (const auto& [id, opened_version] : open_sessions) {
-    SessionState& session = sessions[id];
-    session.silence += tick;
+    SessionState& session = sessions.try_emplace(id, tick).first->second;
     session.is_expiring = session.silence > options_.session_timeout;
     if (session.is_expiring) command.sessions.push_back(id);
   }

@@ -48,6 +48,7 @@ class ExpiryMonitor {
   ShardOptions options_;
   std::map<Generation, Duration> attachment_silences_;
   std::map<VolumeId, std::map<SessionId, SessionState>> sessions_;
+  std::map<VolumeId, Duration> listing_ages_;                    // Since the sessions were last read from the store.
   std::map<VolumeId, std::pair<uint64_t, Duration>> hold_ages_;  // With the hold id.
   TaskGroup tasks_;
 };
