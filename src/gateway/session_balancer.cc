@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "rpc/schema/load.h"
+#include "rpc/schema/shard.h"
 
 namespace rowan {
 namespace {
@@ -13,6 +14,10 @@ constexpr Duration kFailurePenalty = 10s;
 // One session asks for advice twice within this time only after a failover.
 constexpr Duration kMinAdviceInterval = 500ms;
 constexpr size_t kMinHomeGatewayCount = 4;
+// The target farm has 53 hosts per gateway.
+constexpr size_t kSessionsPerHomeGateway = 50;
+constexpr Duration kSessionCountLifetime = 2s;
+constexpr size_t kMaxCountedVolumeCount = 4096;
 // Added to every load, so that differences between nearly idle gateways move no session.
 constexpr double kBaseCost = 16;
 constexpr double kForeignCostFactor = 3;
@@ -30,7 +35,7 @@ struct HomeRange {
   size_t gateway_count = 0;
 };
 
-HomeRange GetHomeRange(const Topology& topology, GroupId shard, size_t gateway_count) {
+HomeRange GetHomeRange(const Topology& topology, GroupId shard, size_t gateway_count, uint64_t session_count) {
   size_t shard_index = 0;
   size_t shard_count = 0;
   for (const auto& [id, group] : topology.groups) {
@@ -41,7 +46,9 @@ HomeRange GetHomeRange(const Topology& topology, GroupId shard, size_t gateway_c
   shard_count = std::max<size_t>(shard_count, 1);
   const size_t first_index = shard_index * gateway_count / shard_count;
   const size_t end_index = (shard_index + 1) * gateway_count / shard_count;
-  return {first_index, std::min(std::max(end_index - first_index, kMinHomeGatewayCount), gateway_count), gateway_count};
+  const size_t size =
+      std::max({end_index - first_index, kMinHomeGatewayCount, session_count / kSessionsPerHomeGateway});
+  return {first_index, std::min(size, gateway_count), gateway_count};
 }
 
 Duration SumLatencies(const LoadReport& report) {
@@ -59,7 +66,7 @@ size_t CountActiveVolumes(const LoadReport& previous, const LoadReport& current)
 
 }  // namespace
 
-SessionBalancer::SessionBalancer(NodeContext context) : context_(context) {
+SessionBalancer::SessionBalancer(NodeContext context) : context_(context), session_counts_(kMaxCountedVolumeCount) {
   context_.cluster.SetReportFiller([this](NodeReport& report) {
     if (context_.runtime.Now() >= unhealthy_until_) report.gateway_load = static_cast<uint32_t>(std::lround(load_));
   });
@@ -84,6 +91,24 @@ Task<> SessionBalancer::MeasureLoad() {
 
 void SessionBalancer::RecordFailure() { unhealthy_until_ = context_.runtime.Now() + kFailurePenalty; }
 
+uint64_t SessionBalancer::GetSessionCount(GroupId shard, VolumeId volume) {
+  const TimePoint now = context_.runtime.Now();
+  SessionCount* known = session_counts_.Find(volume);
+  if (known != nullptr && known->request_time > now - kSessionCountLifetime) return known->count;
+  tasks_.Spawn(FetchSessionCount(shard, volume));
+  return session_counts_.Insert(volume, {known != nullptr ? known->count : 0, now}).count;
+}
+
+Task<> SessionBalancer::FetchSessionCount(GroupId shard, VolumeId volume) {
+  const ValidateRequest request{shard, {{.view = {volume}, .query = GetUsageQuery{}}}};
+  const Result<ValidateResponse> response =
+      co_await context_.cluster.GetGroupClient(shard).Call(request, kSessionCountLifetime);
+  if (!response.ok() || response->answers.empty() || !response->answers.front().answer.ok()) co_return;
+  const auto* usage = std::get_if<VolumeUsage>(&*response->answers.front().answer);
+  SessionCount* known = session_counts_.Find(volume);
+  if (usage != nullptr && known != nullptr) known->count = usage->session_count;
+}
+
 std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const ChooseGatewayRequest& request) {
   const Topology& topology = context_.cluster.topology();
   std::vector<const NodeInfo*> gateways;
@@ -95,7 +120,8 @@ std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const Choo
   const size_t own_index = own - gateways.begin();
   const GatewayLoads& loads = context_.cluster.gateway_loads();
 
-  const HomeRange home = GetHomeRange(topology, shard, gateways.size());
+  const uint64_t session_count = gateways.size() > kMinHomeGatewayCount ? GetSessionCount(shard, request.volume) : 0;
+  const HomeRange home = GetHomeRange(topology, shard, gateways.size(), session_count);
   const auto get_cost = [&](size_t index, double load) {
     return (load + kBaseCost) * (home.Contains(index) ? 1 : kForeignCostFactor);
   };
