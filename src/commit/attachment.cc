@@ -1,5 +1,7 @@
 #include "commit/attachment.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "rpc/schema/shard_admin.h"
 
@@ -15,6 +17,10 @@ size_t GetCommitCost(const Operation& operation) {
   return 1;
 }
 
+Task<> ForwardResult(Future<Result<MutationResult>> source, Future<Result<MutationResult>> target) {
+  target.Set(co_await source.Take());
+}
+
 }  // namespace
 
 Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions options,
@@ -25,8 +31,8 @@ Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions opt
       state_(std::move(state)),
       attach_on_main_loop_(std::move(attach_on_main_loop)),
       attaches_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendAttach, this)),
-      current_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
-      stale_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
+      current_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendBatch, this)),
+      stale_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendBatch, this)),
       renewals_(context.runtime, kRenewalOptions, std::bind_front(&Attachment::SendRenewal, this)),
       reclamations_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendReclamation, this)) {
   if (!attach_on_main_loop_) tasks_.Spawn(RunRenewals());
@@ -75,53 +81,118 @@ Task<Result<MutationResult>> Attachment::Commit(Generation generation, Mutation 
   const size_t cost =
       GetCommitCost(mutation.operation) +
       (mutation.abandoned_sequences.size() + mutation.abandoned_creations.size()) * sizeof(uint64_t) / kKiB;
-  return (generation == state_->generation() ? current_commits_ : stale_commits_)
-      .Submit({generation, std::move(mutation)}, cost);
+  auto& commits = generation == state_->generation() ? current_commits_ : stale_commits_;
+  CommitOutcome outcome = co_await commits.Submit({generation, std::move(mutation)}, cost);
+  if (outcome.deferred_result) co_return co_await outcome.deferred_result->Take();
+  co_return std::move(outcome.result);
 }
 
-Task<Result<std::vector<Result<MutationResult>>>> Attachment::SendMutations(std::vector<QueuedMutation> items,
-                                                                            Duration timeout) {
+Task<Result<std::vector<Attachment::CommitOutcome>>> Attachment::SendBatch(std::vector<QueuedMutation> items,
+                                                                           Duration timeout) {
   // A commit has one generation. Items of another, which only a fence brings together, stay kUnavailable.
   const Generation generation = items.front().generation;
   CommitRequest request{.generation = generation};
-  if (take_lease_return_) request.lease_return = take_lease_return_();
   request.mutations.reserve(items.size());
   for (QueuedMutation& item : items) {
     if (item.generation == generation) request.mutations.push_back(std::move(item.mutation));
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await SendCommit(std::move(request), timeout));
-  std::vector<Result<MutationResult>> results(items.size());
-  auto next_result = response.mutation_results.begin();
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      std::vector<CommitOutcome> outcomes,
+      co_await SendMutations(std::move(request), context_.runtime.Now() + timeout, /*has_lost_attempt=*/false));
   for (size_t index = 0; index < items.size(); ++index) {
-    if (items[index].generation != generation) continue;
-    results[index] = std::move(*next_result++);
-    if (results[index].code() == ErrorCode::kFenced) HandleFence(generation);
+    if (items[index].generation != generation) outcomes.emplace(outcomes.begin() + static_cast<ptrdiff_t>(index));
   }
-  co_return results;
+  co_return outcomes;
+}
+
+Task<Result<std::vector<Attachment::CommitOutcome>>> Attachment::SendMutations(CommitRequest request,
+                                                                               TimePoint deadline,
+                                                                               bool has_lost_attempt) {
+  if (take_lease_return_) request.lease_return = take_lease_return_();
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
+                            co_await SendCommit(request, deadline - context_.runtime.Now(), has_lost_attempt));
+  std::vector<CommitOutcome> outcomes(request.mutations.size());
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    outcomes[index].result = std::move(response.mutation_results[index]);
+    if (outcomes[index].result.code() == ErrorCode::kFenced) HandleFence(request.generation);
+  }
+  for (DeferredMutations& deferred : response.deferred) {
+    DeferredResults futures;
+    std::vector<Result<MutationResult>> results;
+    CommitRequest repetition{.generation = request.generation};
+    for (const uint32_t index : deferred.indexes) {
+      futures.push_back(outcomes[index].deferred_result.emplace());
+      results.push_back(std::move(outcomes[index].result));
+      repetition.mutations.push_back(std::move(request.mutations[index]));
+    }
+    context_.runtime.metrics().GetValue("attachment_deferred_mutations_total") += futures.size();
+    if (deferred.watches) {
+      AwaitWatchersRequest wait{group_, response.term, *std::move(deferred.watches)};
+      tasks_.Spawn(AwaitWatchers(std::move(wait), std::move(results), std::move(futures)));
+    } else {
+      tasks_.Spawn(ResendMutations(std::move(repetition), deadline, has_lost_attempt, std::move(futures)));
+    }
+  }
+  co_return outcomes;
+}
+
+Task<> Attachment::ResendMutations(CommitRequest request, TimePoint deadline, bool has_lost_attempt,
+                                   DeferredResults futures) {
+  Result<std::vector<CommitOutcome>> outcomes = co_await SendMutations(std::move(request), deadline, has_lost_attempt);
+  if (!outcomes.ok()) {
+    const Status& error = outcomes.status();
+    for (const auto& future : futures) {
+      future.Set(has_lost_attempt ? Status{ErrorCode::kOutcomeUnknown, error.ToString()} : error);
+    }
+    co_return;
+  }
+  for (size_t index = 0; index < futures.size(); ++index) {
+    CommitOutcome& outcome = (*outcomes)[index];
+    if (outcome.deferred_result) {
+      tasks_.Spawn(ForwardResult(*outcome.deferred_result, futures[index]));
+    } else {
+      futures[index].Set(std::move(outcome.result));
+    }
+  }
+}
+
+Task<> Attachment::AwaitWatchers(AwaitWatchersRequest request, std::vector<Result<MutationResult>> results,
+                                 DeferredResults futures) {
+  const TimePoint expiry_time = context_.runtime.Now() + kLeaseDuration;
+  if (!(co_await context_.cluster.GetGroupClient(group_).Call(request, kLeaseDuration)).ok()) {
+    co_await context_.runtime.Sleep(std::max(expiry_time - context_.runtime.Now(), Duration::zero()));
+  }
+  for (size_t index = 0; index < futures.size(); ++index) futures[index].Set(std::move(results[index]));
 }
 
 Task<Status> Attachment::Relocate(Relocation relocation) {
   CommitRequest request{.generation = relocation.payload.range.object.generation};
   request.relocations.push_back(std::move(relocation));
+  bool has_lost_attempt = false;
   ROWAN_CO_ASSIGN_OR_RETURN(const CommitResponse response,
-                            co_await SendCommit(std::move(request), options_.commits.timeout));
+                            co_await SendCommit(request, options_.commits.timeout, has_lost_attempt));
   co_return response.relocation_results.front();
 }
 
-Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Duration timeout) {
+Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest& request, Duration timeout, bool& has_lost_attempt) {
   request.group = group_;
   request.node = context_.cluster.self().id;
   request.object_watermark = state_->GetWatermark(request.generation);
-  bool has_lost_attempt = false;
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
-                            co_await context_.cluster.GetGroupClient(group_).Call(request, timeout, &has_lost_attempt));
+  bool is_own_attempt_lost = false;
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await context_.cluster.GetGroupClient(group_).Call(
+                                                         request, timeout, &is_own_attempt_lost));
+  has_lost_attempt |= is_own_attempt_lost;
   for (Result<MutationResult>& result : response.mutation_results) {
     // A fence is final for the lost attempt too, which had the same generation.
     if (has_lost_attempt && BypassesDeduplication(result.code()) && result.code() != ErrorCode::kFenced) {
       result = Status{ErrorCode::kOutcomeUnknown, result.status().ToString()};
     }
   }
+  const auto has_invalid_index = [&](const DeferredMutations& deferred) {
+    return std::ranges::any_of(deferred.indexes, [&](uint32_t index) { return index >= request.mutations.size(); });
+  };
   if (response.mutation_results.size() != request.mutations.size() ||
+      std::ranges::any_of(response.deferred, has_invalid_index) ||
       response.relocation_results.size() != request.relocations.size()) {
     co_return MakeError(ErrorCode::kOutcomeUnknown, "shard {} returned the wrong number of results", group_);
   }
@@ -163,7 +234,9 @@ Task<> Attachment::RunRenewals() {
 
 Task<> Attachment::CommitWatermark(Duration timeout) {
   if (const Generation current = generation(); current && !state_->IsWatermarkCommitted()) {
-    std::ignore = co_await SendCommit({.generation = current}, timeout);
+    CommitRequest request{.generation = current};
+    bool has_lost_attempt = false;
+    std::ignore = co_await SendCommit(request, timeout, has_lost_attempt);
   }
 }
 

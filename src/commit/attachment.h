@@ -56,10 +56,26 @@ class Attachment {
     Generation generation;
     Mutation mutation;
   };
+  // A batch returns without waiting for the mutations that the leader has deferred.
+  struct CommitOutcome {
+    CommitOutcome() = default;
+    CommitOutcome(Status error) : result(std::move(error)) {}  // NOLINT(google-explicit-constructor)
+
+    Result<MutationResult> result;
+    std::optional<Future<Result<MutationResult>>> deferred_result;  // It replaces `result`.
+  };
+  using DeferredResults = std::vector<Future<Result<MutationResult>>>;
 
   Task<Result<std::vector<Result<Generation>>>> SendAttach(std::vector<Empty> waiters, Duration timeout);
-  Task<Result<std::vector<Result<MutationResult>>>> SendMutations(std::vector<QueuedMutation> items, Duration timeout);
-  Task<Result<CommitResponse>> SendCommit(CommitRequest request, Duration timeout);
+  Task<Result<std::vector<CommitOutcome>>> SendBatch(std::vector<QueuedMutation> items, Duration timeout);
+  // With `has_lost_attempt`, an earlier request may have applied them.
+  Task<Result<std::vector<CommitOutcome>>> SendMutations(CommitRequest request, TimePoint deadline,
+                                                         bool has_lost_attempt);
+  Task<> ResendMutations(CommitRequest request, TimePoint deadline, bool has_lost_attempt, DeferredResults futures);
+  Task<> AwaitWatchers(AwaitWatchersRequest request, std::vector<Result<MutationResult>> results,
+                       DeferredResults futures);
+  // It sets `has_lost_attempt` if one of its own attempts may have applied.
+  Task<Result<CommitResponse>> SendCommit(CommitRequest& request, Duration timeout, bool& has_lost_attempt);
   Task<Result<std::vector<Result<Version>>>> SendRenewal(std::vector<SessionReport> reports, Duration timeout);
   Task<Result<std::vector<Status>>> SendReclamation(std::vector<Empty> waiters, Duration timeout);
   Task<> RunRenewals();
@@ -75,8 +91,8 @@ class Attachment {
   std::function<LeaseReturn()> take_lease_return_;
   // One attach at a time, since each fences the one before.
   Batcher<Empty, Result<Generation>> attaches_;
-  Batcher<QueuedMutation, Result<MutationResult>> current_commits_;
-  Batcher<QueuedMutation, Result<MutationResult>> stale_commits_;
+  Batcher<QueuedMutation, CommitOutcome> current_commits_;
+  Batcher<QueuedMutation, CommitOutcome> stale_commits_;
   Batcher<SessionReport, Result<Version>> renewals_;
   Batcher<Empty, Status> reclamations_;
   TaskGroup tasks_;

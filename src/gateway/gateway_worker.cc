@@ -115,6 +115,7 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
   server.Register(this, &GatewayWorker::HandleSyncLeases);
   server.Register(this, &GatewayWorker::HandleWatchRecalls);
   server.Register(this, &GatewayWorker::HandleRecall);
+  server.Register(this, &GatewayWorker::HandleWaitForLock);
 }
 
 Attachment::AttachFunction GatewayWorker::GetAttachFunction(GroupId group) {
@@ -294,6 +295,12 @@ Task<Result<RecallNotice>> GatewayWorker::HandleWatchRecalls(const PeerIdentity&
 Task<Result<RecallState>> GatewayWorker::HandleRecall(const PeerIdentity& peer, RecallRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
   co_return co_await route.link->recalls.ForwardRecall(request);
+}
+
+Task<Result<bool>> GatewayWorker::HandleWaitForLock(const PeerIdentity& peer, WaitForLockRequest request) {
+  request.principal = GetPrincipal(peer);
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  co_return co_await route.link->recalls.ForwardLockWait(request);
 }
 
 Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerIdentity& peer, VolumeId volume_id,

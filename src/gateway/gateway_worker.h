@@ -71,6 +71,7 @@ class GatewayWorker final : public Worker {
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request);
   Task<Result<RecallNotice>> HandleWatchRecalls(const PeerIdentity& peer, WatchRecallsRequest request);
   Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallRequest request);
+  Task<Result<bool>> HandleWaitForLock(const PeerIdentity& peer, WaitForLockRequest request);
 
   ShardLink& GetLink(GroupId group) { return links_.try_emplace(group, *this, group).first->second; }
   Attachment::AttachFunction GetAttachFunction(GroupId group);

@@ -27,6 +27,14 @@ Task<Result<RecallState>> RecallRelay::ForwardRecall(RecallRequest recall) {
   co_return co_await context_.cluster.GetGroupClient(group_).Call(request, kCallTimeout);
 }
 
+Task<Result<bool>> RecallRelay::ForwardLockWait(WaitForLockRequest wait) {
+  // A leader of release 0.4 would refuse it as it refuses any request during its start, until the timeout.
+  ROWAN_CO_RETURN_IF_ERROR(
+      CheckFeatureVersion(context_.cluster.topology().feature_version, kFeatureVersion5, "a queue of lock waiters"));
+  const WaitForShardLockRequest request{group_, wait};
+  co_return co_await context_.cluster.GetGroupClient(group_).Call(request, kMaxLockWait + 1s);
+}
+
 Task<Result<std::vector<Result<RecallNotice>>>> RecallRelay::SendWatches(std::vector<WatchRecallsRequest> watches,
                                                                          Duration timeout) {
   const WatchShardRecallsRequest request{group_, std::move(watches)};

@@ -1,7 +1,8 @@
-// Forwards the watches and recalls of a gateway's clients to one shard's leader (rpc/schema/write_lease.h).
+// Forwards the watches, recalls and lock waits of a gateway's clients to one shard's leader (rpc/schema/write_lease.h).
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "rpc/schema/lock_wait.h"
 #include "rpc/schema/write_lease.h"
 #include "runtime/batcher.h"
 
@@ -13,6 +14,7 @@ class RecallRelay {
 
   Task<Result<RecallNotice>> ForwardWatch(WatchRecallsRequest watch);
   Task<Result<RecallState>> ForwardRecall(RecallRequest recall);
+  Task<Result<bool>> ForwardLockWait(WaitForLockRequest wait);
 
  private:
   Task<Result<std::vector<Result<RecallNotice>>>> SendWatches(std::vector<WatchRecallsRequest> watches,

@@ -42,10 +42,11 @@ Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryR
   }
   ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await RunQuery(query));
   const std::optional<LeaseTicket> ticket = leases_.Accept(response.lease);
-  if (ticket && leases_.Holds(ticket) && !std::holds_alternative<WatchInodeQuery>(query.query)) {
+  const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
+  if (ticket && leases_.Holds(ticket) && watch == nullptr) {
     cache.Insert(query.view.volume, query.query, {response.answer, response.version, *ticket});
   }
-  response.lease = leases_.DelegateLease(request.claim, ticket);
+  response.lease = leases_.DelegateLease(request.claim, ticket, watch != nullptr ? watch->session : SessionId());
   co_return response;
 }
 

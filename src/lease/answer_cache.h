@@ -23,6 +23,7 @@ class AnswerCache {
   const Entry* Find(VolumeId volume, const Query& query) { return entries_.Find(MakeKey(volume, query)); }
   // A lookup's answer is also kept as the attributes of the inode that it found.
   void Insert(VolumeId volume, const Query& query, Entry entry);
+  void Erase(VolumeId volume, const Query& query) { entries_.Erase(MakeKey(volume, query)); }
   void Clear() { entries_.Clear(); }
   size_t size_bytes() const { return entries_.total_cost(); }
 

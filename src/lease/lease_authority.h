@@ -2,12 +2,13 @@
 // be revoked soon. It lets no change be appended until the key's leases, and all of earlier leaders, have ended.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <list>
 #include <vector>
 
+#include "lease/lease_keys.h"
 #include "lease/watch_table.h"
 
 namespace rowan {
@@ -17,53 +18,63 @@ struct LeaseOptions {
   Duration quiet_period = 2s;
   // Most keys change in one burst and are then read, so the period starts here and doubles with repeated revocations.
   Duration first_quiet_period = 100ms;
+  size_t max_lease_count = kDefaultMaxLeaseCount;  // As in LeaseGrantor.
 };
 
 class LeaseAuthority {
  public:
-  // The keys that a change affects, judging by the applied state. It is called again after each wait.
+  // The keys that a change affects, judging by the applied state. None is kAllLeaseKeys: see RunVolumeChange.
   using KeyLister = std::function<std::vector<LeaseKey>()>;
+  struct CommitKeys {
+    std::vector<LeaseKey> keys;  // What the KeyLister returns now.
+    // Those of the directory entries that the commit changes. Only the inodes behind them can make `keys` outdated.
+    std::vector<LeaseKey> name_keys;
+  };
 
   // Create it when the term begins. Earlier leaders have granted and renewed nothing for `predecessor_silence`.
   LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration predecessor_silence = {});
 
   // For an answer that was just read from confirmed state. Its keys must have been unchanged for their quiet period.
-  std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);
-  // As Grant for each element, but the keys need not be quiet, because the caller expects no revocation: the holder has
-  // changed them itself and returns them with its next change, their writer has finished, or writes leave them alone.
-  // They must not have been revoked lately, as they are where several hosts take turns.
-  std::vector<std::optional<LeaseGrant>> GrantAfterChange(LeaseHolderId holder, std::span<const LeaseKeys> requests);
+  std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {});
+  // As Grant, but the keys need not be quiet, because the caller expects no revocation: the holder has changed them
+  // itself and returns them with its next change, their writer has finished, or writes leave them alone. They must not
+  // have been revoked lately, as they are where several hosts take turns.
+  std::optional<LeaseGrant> GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {});
   // For a WatchInodeQuery that was just answered from confirmed state.
   std::optional<LeaseGrant> GrantWatch(LeaseHolderId holder, VolumeId volume, const WatchInodeQuery& query) {
     return MayGrant() ? std::optional(watches_.Grant(holder, volume, query)) : std::nullopt;
   }
   WatchTable& watches() { return watches_; }
+  RevocationRounds& rounds() { return grantor_.rounds(); }
   void HandleReturn(const LeaseReturn& lease_return) { grantor_.HandleReturn(lease_return); }
-  Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }
+  Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(std::move(sync)); }
 
   // Before a leadership transfer: starts to revoke every lease, and grants none for a while. Returns true once all
   // those of this term have ended.
   bool RevokeAll();
   // Includes those of earlier leaders.
-  bool HaveAllLeasesEnded() { return runtime_.Now() >= predecessor_expiry_time_ && !grantor_.IsAnyKeyInUse(); }
+  bool HaveAllLeasesEnded() { return runtime_.Now() >= predecessor_expiry_time_ && grantor_.IsIdle(); }
   // Requires that HaveAllLeasesEnded was true for the previous term, after its end.
   void EndWaitForPredecessor();
+
+  // The first step of RunChange, for a change that follows soon. Returns the rounds for which it would wait now.
+  std::vector<RevocationRounds::SharedRound> StartRevocations(std::span<const LeaseKey> keys);
 
   // Runs `proposal` once no lease on its keys is left. The proposal must fail unless this term still lasts.
   template <typename T>
   Task<T> RunChange(KeyLister list_keys, Task<T> proposal) {
-    const Change change(*this, list_keys);
-    co_await RevokeKeys(list_keys);
-    T result = co_await proposal;
-    // The entry may still apply, at a time that nothing here will notice.
-    if (GetStatus(result).code == ErrorCode::kOutcomeUnknown) {
-      grants_leases_ = false;
-      watches_.StartRevokingAll();
-    }
-    // An entry that moved a name makes later ones, whose keys were listed before it applied, affect other keys. Marking
-    // its keys now keeps them from being leased until those entries have applied too.
-    MarkChanged(list_keys());
-    co_return result;
+    return RunRegisteredChange(std::move(list_keys), std::nullopt, VolumeId(), std::move(proposal));
+  }
+  // The same with fewer calls of `list_keys`. Nothing may suspend between the listing of `keys` and this task's start.
+  template <typename T>
+  Task<T> RunCommit(KeyLister list_keys, CommitKeys keys, Task<T> proposal) {
+    return RunRegisteredChange(std::move(list_keys), std::move(keys), VolumeId(), std::move(proposal));
+  }
+  // The same for a change of any number of the inodes of `volume`. Its watches are left to WatchTable::RevokeVolume.
+  template <typename T>
+  Task<T> RunVolumeChange(VolumeId volume, Task<T> proposal) {
+    const auto list_scope = [volume] { return std::vector{GetLeaseScope(volume)}; };
+    return RunRegisteredChange(list_scope, std::nullopt, volume, std::move(proposal));
   }
 
  private:
@@ -75,34 +86,57 @@ class LeaseAuthority {
 
   struct UnappliedChange {
     TimePoint start_time;
-    const KeyLister* list_keys = nullptr;
+    KeyLister list_keys;
+    VolumeId volume;  // If all of it changes.
+    std::vector<LeaseKey> keys;
+    std::optional<std::vector<LeaseKey>> name_keys;  // Absent if they are unknown.
   };
+  using ChangePosition = std::list<UnappliedChange>::iterator;
 
   // Registers a change as unapplied while it exists.
   class Change {
    public:
-    Change(LeaseAuthority& authority, const KeyLister& list_keys)
-        : authority_(authority),
-          position_(authority.unapplied_changes_.insert(authority.unapplied_changes_.end(),
-                                                        {authority.runtime_.Now(), &list_keys})) {}
+    Change(LeaseAuthority& authority, ChangePosition position) : authority_(authority), position_(position) {}
     Change(const Change&) = delete;
     Change& operator=(const Change&) = delete;
-    ~Change() { authority_.unapplied_changes_.erase(position_); }
+    ~Change() { authority_.RemoveChange(position_); }
+    UnappliedChange& operator*() const { return *position_; }
 
    private:
     LeaseAuthority& authority_;
-    std::list<UnappliedChange>::iterator position_;
+    ChangePosition position_;
   };
+
+  template <typename T>
+  Task<T> RunRegisteredChange(KeyLister list_keys, std::optional<CommitKeys> keys, VolumeId volume, Task<T> proposal) {
+    const Change change(*this, AddChange(std::move(list_keys), std::move(keys), volume));
+    co_await RevokeKeys(*change);
+    T result = co_await proposal;
+    // The entry may still apply, at a time that nothing here will notice.
+    if (GetStatus(result).code == ErrorCode::kOutcomeUnknown) {
+      grants_leases_ = false;
+      watches_.StartRevokingAll();
+    }
+    MarkApplied(*change);
+    co_return result;
+  }
+
+  ChangePosition AddChange(KeyLister list_keys, std::optional<CommitKeys> keys, VolumeId volume);
+  void RemoveChange(ChangePosition position);
+  void SetKeys(UnappliedChange& change, std::vector<LeaseKey> keys);
+  Task<> RevokeKeys(UnappliedChange& change);
+  void MarkApplied(UnappliedChange& change);
 
   Duration GetQuietPeriod(const KeyHistory& history) const;
   bool MayGrant() const { return grants_leases_ && runtime_.Now() >= suspension_end_time_; }
-  bool IsQuiet(LeaseKey key);
-  // Every key that an unapplied change can touch; kAllLeaseKeys if listing them would take too long.
-  absl::flat_hash_set<LeaseKey> ListUnappliedKeys() const;
-  Task<> RevokeKeys(const KeyLister& list_keys);
+  // Every change that has started before this time has applied.
+  TimePoint GetSettledTime() const;
+  bool IsQuiet(LeaseKey key, VolumeId volume);
   void MarkRevoked(LeaseKey key);
-  void MarkChanged(const std::vector<LeaseKey>& keys);
-  KeyHistory& GetHistory(LeaseKey key) { return histories_[key.value() % histories_.size()]; }
+  void MarkChanged(std::span<const LeaseKey> keys);
+  void MarkVolumeChanged(VolumeId volume);
+  // The lowest bit of every key is set.
+  KeyHistory& GetHistory(LeaseKey key) { return histories_[(key.value() >> 1) & (histories_.size() - 1)]; }
 
   Runtime& runtime_;
   LeaseOptions options_;
@@ -112,10 +146,13 @@ class LeaseAuthority {
   WaitQueue predecessor_expired_;
   TimePoint suspension_end_time_ = TimePoint::min();
   bool grants_leases_ = true;
-  // By key hash, so that it has a fixed size. A collision only delays a grant.
+  // By key hash. A collision only delays a grant. The size is a power of 2, and grows with the rate of changes.
   std::vector<KeyHistory> histories_;
-  TimePoint last_total_change_time_ = TimePoint::min();
-  std::list<UnappliedChange> unapplied_changes_;  // Oldest first.
+  TimePoint mark_period_end_time_ = TimePoint::min();
+  size_t mark_count_ = 0;                              // In that period.
+  std::map<VolumeId, TimePoint> volume_change_times_;  // Of each volume's last RunVolumeChange.
+  std::list<UnappliedChange> unapplied_changes_;       // Oldest first.
+  absl::flat_hash_map<LeaseKey, uint32_t> unapplied_key_counts_;
 };
 
 }  // namespace rowan

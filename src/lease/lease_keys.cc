@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kContent = "/content";
 constexpr std::string_view kPermissions = "/permissions";
 constexpr std::string_view kNames = "/names";
+constexpr std::string_view kVolume = "/volume";
 constexpr std::string_view kWatch = "/watch";
 
 constexpr uint32_t kMaxLeasedNameCount = 128;
@@ -68,6 +69,8 @@ LeaseKey GetWatchKey(LeaseKey key, SessionId session) {
   return LeaseKey(key.value() ^ (ComputeChecksum(kWatch, session.value()) & ~uint64_t{1}));
 }
 
+LeaseKey GetLeaseScope(VolumeId volume) { return MakeKey(volume, InodeId(), kVolume); }
+
 LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query) {
   return MakeKey(volume, query.inode, query.includes_content ? kContent : kPermissions);
 }
@@ -95,8 +98,7 @@ void AppendInodeKeys(VolumeId volume, InodeId inode, std::vector<LeaseKey>& keys
 
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys) {
   const auto add_key = [&](InodeId inode, std::string_view name) {
-    const LeaseKey key = MakeKey(mutation.volume, inode, name);
-    if (keys.empty() || keys.back() != key) keys.push_back(key);
+    keys.push_back(MakeKey(mutation.volume, inode, name));
   };
   for (const auto& [kind, inode, name] : GetProperties(mutation.operation).targets) {
     if (kind == OperationTarget::kSource) continue;
@@ -112,6 +114,12 @@ void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::ve
     if (const InodeId child = find_child(mutation.volume, {inode, std::string(name)})) {
       AppendInodeKeys(mutation.volume, child, keys);
     }
+  }
+}
+
+void AppendNameKeys(const Mutation& mutation, std::vector<LeaseKey>& keys) {
+  for (const auto& [kind, inode, name] : GetProperties(mutation.operation).targets) {
+    if (kind == OperationTarget::kEntry) keys.push_back(MakeKey(mutation.volume, inode, name));
   }
 }
 

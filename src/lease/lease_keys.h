@@ -19,6 +19,11 @@ LeaseKey GetContentKey(VolumeId volume, InodeId inode);
 LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode);
 // The key of the session's watch on a content or permissions key. Applied to that watch's key, it returns `key`.
 LeaseKey GetWatchKey(LeaseKey key, SessionId session);
+// The key that all sessions share for their watches on `key`. Applied to that key, it returns `key`.
+inline LeaseKey GetSharedWatchKey(LeaseKey key) { return GetWatchKey(key, SessionId()); }
+// The scopes of a volume's leases, and of its watches.
+LeaseKey GetLeaseScope(VolumeId volume);
+inline LeaseKey GetWatchScope(VolumeId volume) { return GetSharedWatchKey(GetLeaseScope(volume)); }
 // The key whose changes revoke the watch of `query`.
 LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query);
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a
@@ -28,6 +33,8 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bo
 void AppendInodeKeys(VolumeId volume, InodeId inode, std::vector<LeaseKey>& keys);
 // Relocations end no lease: a reader whose objects are gone validates again.
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys);
+// Appends the keys of the directory entries that `mutation` changes.
+void AppendNameKeys(const Mutation& mutation, std::vector<LeaseKey>& keys);
 // InodeId() unless `operation` is a create, link or rename.
 InodeId FindDirectoryOfNewName(const Operation& operation);
 // While its answer is leased, the directory has no other names. The entries themselves may be outdated.

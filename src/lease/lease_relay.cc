@@ -1,5 +1,7 @@
 #include "lease/lease_relay.h"
 
+#include <array>
+
 namespace rowan {
 namespace {
 
@@ -10,8 +12,9 @@ constexpr BatcherOptions kRenewalOptions{
 }  // namespace
 
 LeaseRelay::LeaseRelay(Runtime& runtime, LeaseHolder::Sender send_to_leader)
-    : grantor_(runtime),
-      holder_(std::move(send_to_leader), std::bind_front(&LeaseRelay::StartRevocation, this)),
+    : grantor_(runtime, LeaseGrantor::HolderKind::kClient),
+      holder_(runtime, std::move(send_to_leader), std::bind_front(&LeaseRelay::StartRevocation, this),
+              {.acknowledges_separately = true}),
       renewals_(runtime, kRenewalOptions, std::bind_front(&LeaseRelay::RenewFromLeader, this)) {}
 
 bool LeaseRelay::CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) const {
@@ -19,9 +22,11 @@ bool LeaseRelay::CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& t
   return claim.is_unexpired && Holds(ticket) && grantor_.HasHolder(claim.holder);
 }
 
-std::optional<LeaseGrant> LeaseRelay::DelegateLease(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) {
+std::optional<LeaseGrant> LeaseRelay::DelegateLease(LeaseClaim claim, const std::optional<LeaseTicket>& ticket,
+                                                    SessionId session) {
   if (!ticket || is_closed_) return std::nullopt;
-  return claim.accepts_grants && holder_.Holds(*ticket) ? grantor_.Grant(claim.holder, ticket->keys) : LeaseGrant{};
+  if (!claim.accepts_grants || !holder_.Holds(*ticket)) return LeaseGrant{};
+  return grantor_.Grant(claim.holder, ticket->keys, /*scope=*/{}, session);
 }
 
 void LeaseRelay::HandleReturn(const LeaseReturn& lease_return) {
@@ -41,7 +46,7 @@ Task<Result<LeaseUpdate>> LeaseRelay::HandleSync(LeaseSync sync) {
 
 Task<> LeaseRelay::Close() {
   is_closed_ = true;
-  co_await StartRevocation(std::vector(1, kAllLeaseKeys));
+  co_await StartRevocation(std::array{LeaseRevocation{kAllLeaseKeys}});
   grantor_.RemoveAllHolders();
   co_await holder_.Close();
 }
@@ -52,13 +57,28 @@ Task<Result<std::vector<Status>>> LeaseRelay::RenewFromLeader(std::vector<Empty>
 }
 
 // Not a coroutine: the clients' revocations are queued before any client's renewal can be answered.
-Task<> LeaseRelay::StartRevocation(std::vector<LeaseKey> keys) {
-  for (const LeaseKey key : keys) grantor_.Revoke(key);
-  return WaitUntilRevoked(std::move(keys));
+Task<> LeaseRelay::StartRevocation(std::span<const LeaseRevocation> revocations) {
+  ROWAN_CHECK(revocations.size() == 1);
+  const auto& [key, notice] = revocations.front();
+  RevocationRounds& rounds = grantor_.rounds();
+  const RoundRange range{.begin = rounds.next_number()};
+  if (notice) {
+    grantor_.Notify(key, *notice);
+  } else {
+    grantor_.Revoke(key);
+  }
+  Task<> acknowledgements = rounds.WaitForRounds(rounds.ListRounds({&key, 1}, range));
+  return notice ? FinishNotice(key, notice->session, std::move(acknowledgements)) : std::move(acknowledgements);
 }
 
-Task<> LeaseRelay::WaitUntilRevoked(std::vector<LeaseKey> keys) {
-  while (grantor_.IsRevoking(keys)) co_await grantor_.WaitForProgress();
+// The clients that no longer need the watch have returned it with their acknowledgements.
+Task<> LeaseRelay::FinishNotice(LeaseKey key, SessionId session, Task<> acknowledgements) {
+  co_await acknowledgements;
+  if (!grantor_.IsInUse(key)) {
+    holder_.DropWatch(key);
+  } else if (!grantor_.IsWatchedByOthers(key, session)) {
+    holder_.RestrictWatch(key, session);
+  }
 }
 
 }  // namespace rowan

@@ -19,8 +19,10 @@ class LeaseRelay {
   bool Holds(const std::optional<LeaseTicket>& ticket) const { return ticket && holder_.Holds(*ticket); }
   // True if what was cached under `ticket` is a fresh answer for the read that carries `claim`.
   bool CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) const;
-  // Grants the client what the relay still holds, and otherwise makes an offer.
-  std::optional<LeaseGrant> DelegateLease(LeaseClaim claim, const std::optional<LeaseTicket>& ticket);
+  // Grants the client what the relay still holds, and otherwise makes an offer. A watch needs its `session`, and a
+  // ticket that has just been accepted, so that the client misses no notice and the leader knows of the session.
+  std::optional<LeaseGrant> DelegateLease(LeaseClaim claim, const std::optional<LeaseTicket>& ticket,
+                                          SessionId session = {});
 
   // Also drops the relay's own leases on those keys, unless another client uses them.
   void HandleReturn(const LeaseReturn& lease_return);
@@ -35,8 +37,8 @@ class LeaseRelay {
 
  private:
   Task<Result<std::vector<Status>>> RenewFromLeader(std::vector<Empty> waiters, Duration timeout);
-  Task<> StartRevocation(std::vector<LeaseKey> keys);
-  Task<> WaitUntilRevoked(std::vector<LeaseKey> keys);
+  Task<> StartRevocation(std::span<const LeaseRevocation> revocations);
+  Task<> FinishNotice(LeaseKey key, SessionId session, Task<> acknowledgements);
 
   bool is_closed_ = false;
   LeaseGrantor grantor_;

@@ -6,21 +6,46 @@ namespace {
 constexpr Duration kRenewalInterval = kLeaseDuration / 4;
 constexpr Duration kMaxRenewalInterval = 5s;
 constexpr Duration kIdleTimeout = 60s;
+constexpr size_t kMaxReturnedKeyCount = 64;  // A gateway refuses a mutation with more.
+// A host's handler takes well under that unless its kernel makes it wait, and the delay saves a request.
+constexpr Duration kMaxPollDelay = 10ms;
 
 Task<> DoNothing() { co_return; }
+
+Task<> RunBoth(Task<> first, Task<> second) {
+  co_await first;
+  co_await second;
+}
 
 }  // namespace
 
 ClientLeases::ClientLeases(ServerPool& pool, VolumeId volume)
     : pool_(pool),
       volume_(volume),
-      holder_(std::bind_front(&ClientLeases::Send, this), std::bind_front(&ClientLeases::DropFromExternalCache, this)) {
-}
+      holder_(pool.runtime(), std::bind_front(&ClientLeases::Send, this),
+              std::bind_front(&ClientLeases::HandleRevocations, this), {.max_poll_delay = kMaxPollDelay}) {}
 
 void ClientLeases::SetExternalCache(ExternalCache* cache) {
   if (std::exchange(external_cache_, cache) == nullptr) return;
   renewals_.Cancel();
   holder_.CancelAcknowledgements();
+}
+
+Task<> ClientLeases::HandleRevocations(std::span<const LeaseRevocation> revocations) {
+  std::vector<LeaseKey> keys;
+  std::vector<LeaseRevocation> notices;
+  for (const LeaseRevocation& revocation : revocations) {
+    if (!revocation.notice) {
+      keys.push_back(revocation.key);
+    } else if (external_cache_ == nullptr) {
+      holder_.DropWatch(revocation.key);
+    } else {
+      notices.push_back(revocation);
+    }
+  }
+  std::optional<Task<>> update = notices.empty() ? std::nullopt : external_cache_->HandleNotices(notices);
+  if (!update) return DropFromExternalCache(std::move(keys));
+  return keys.empty() ? *std::move(update) : RunBoth(DropFromExternalCache(std::move(keys)), *std::move(update));
 }
 
 Task<> ClientLeases::DropFromExternalCache(std::vector<LeaseKey> keys) {
@@ -53,7 +78,7 @@ LeaseReturn ClientLeases::ReturnKeys(std::span<const LeaseKey> keys) {
   for (const LeaseKey key : keys) {
     if (external_cache_ == nullptr || external_cache_->TryDrop(key)) holder_.Drop(key);
   }
-  return holder_.TakeReturn();
+  return holder_.TakeReturn(kMaxReturnedKeyCount);
 }
 
 Task<> ClientLeases::Close() {

@@ -16,6 +16,9 @@ class ExternalCache {
   virtual bool TryDrop(LeaseKey key) = 0;
   // Completes when that holds for all `keys`, which may include kAllLeaseKeys.
   virtual Task<> Drop(std::vector<LeaseKey> keys) = 0;
+  // For a cache that acquires shared watches. It has passed each of `notices` to ViewReader::ApplyNotice or DropWatch
+  // when it returns, and its task completes when the cache has their changes.
+  virtual std::optional<Task<>> HandleNotices(std::span<const LeaseRevocation> /*notices*/) { return std::nullopt; }
 };
 
 class ClientLeases {
@@ -39,6 +42,7 @@ class ClientLeases {
   bool Holds(LeaseKey key) const { return holder_.Holds(key); }
   // Gives `keys` up, for a mutation that changes them.
   LeaseReturn ReturnKeys(std::span<const LeaseKey> keys);
+  void DropWatch(LeaseKey key) { holder_.DropWatch(key); }
 
   Task<> Close();
 
@@ -46,6 +50,7 @@ class ClientLeases {
   Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
   Duration GetRenewalInterval() const;
   Task<> RunRenewals();
+  Task<> HandleRevocations(std::span<const LeaseRevocation> revocations);
   Task<> DropFromExternalCache(std::vector<LeaseKey> keys);
 
   ServerPool& pool_;

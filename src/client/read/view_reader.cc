@@ -8,6 +8,7 @@
 #include "client/read/read_cache.h"
 #include "lease/answer_cache.h"
 #include "lease/lease_keys.h"
+#include "rpc/schema/lock_wait.h"
 
 namespace rowan {
 namespace {
@@ -164,6 +165,19 @@ std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& qu
 }
 
 void ViewReader::SetExternalCache(ExternalCache* cache) { leased_->leases.SetExternalCache(cache); }
+
+void ViewReader::ApplyNotice(const WatchInodeQuery& watch, const WatchNotice& notice) {
+  const AnswerCache::Entry* entry = leased_->answers.Find(view_.volume, watch);
+  if (entry == nullptr || !notice.attributes || notice.version <= entry->version) return;
+  const Attributes& attributes = *notice.attributes;
+  if (notice.version < floor_ || attributes.write_lease_holder || attributes.inode != watch.inode) {
+    return leased_->answers.Erase(view_.volume, watch);
+  }
+  leased_->answers.Insert(view_.volume, watch, {Answer(attributes), notice.version, entry->ticket});
+  RaiseFloor(notice.version);
+}
+
+void ViewReader::DropWatch(LeaseKey key) { leased_->leases.DropWatch(key); }
 
 Task<> ViewReader::Prefetch(Query query) {
   std::ignore = co_await RunUntypedQuery(std::move(query), /*is_prefetch=*/true);
@@ -355,6 +369,15 @@ Task<Result<RecallState>> ViewReader::RecallLease(LeaseKind kind, InodeId inode)
     }
     if (!co_await attempts.PrepareRetry(state.status())) co_return state;
   }
+}
+
+Task<Status> ViewReader::WaitForLockTurn(TestLockQuery query) {
+  const WaitForLockRequest request{view_.volume, query.inode, query.session, query.lock};
+  for (bool is_turn = false; !is_turn;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(is_turn,
+                              co_await pool_.rpc_client().Call(pool_.current_address(), request, kMaxLockWait + 1s));
+  }
+  co_return Status();
 }
 
 Task<Result<Attributes>> ViewReader::ResolvePath(std::string path) {

@@ -64,6 +64,11 @@ class ViewReader {
   std::optional<LeasedAttributes> FindLeasedAttributes(const Query& query);
   // For a cache of those answers.
   void SetExternalCache(ExternalCache* cache);
+  // Makes the attributes of `notice` the cached answer of `watch`. If they may be older than what this host has seen,
+  // or omit buffered writes, it removes that answer instead.
+  void ApplyNotice(const WatchInodeQuery& watch, const WatchNotice& notice);
+  // For the notice of a watch that is no longer needed.
+  void DropWatch(LeaseKey key);
 
   // Caches the answer, if it can be leased.
   Task<> Prefetch(Query query);
@@ -87,6 +92,8 @@ class ViewReader {
   // Waits until the lease that `inode` has now has ended, or until the holder of a lock delegation is found silent.
   // `inode` is as in RecallRequest.
   Task<Result<RecallState>> RecallLease(LeaseKind kind, InodeId inode);
+  // Waits in the leader's queue until `query` would find no conflict. It tries only the current gateway.
+  Task<Status> WaitForLockTurn(TestLockQuery query);
 
   // Lets every read use any of the TransferPaths. Otherwise only the read-ahead of large files does.
   void EnableSpreading() { spreads_all_reads_ = true; }

@@ -85,7 +85,7 @@ void InodeWatcher::Stop() {
 bool InodeWatcher::CanWatch() const { return is_running_ && uses_leases_; }
 
 WatchInodeQuery InodeWatcher::MakeWatchQuery(InodeId inode, bool includes_content) const {
-  return {inode, session_, includes_content};
+  return {inode, session_, includes_content, /*is_shared=*/true};
 }
 
 bool InodeWatcher::HoldsWatch(InodeId inode, bool includes_content) {
@@ -234,8 +234,8 @@ bool InodeWatcher::MayHaveOutdatedContent(InodeId id) {
 }
 
 InodeWatcher::SharedInode InodeWatcher::FindUncoveredInode(LeaseKey key) {
-  if (const auto watched = inodes_by_key_.find(GetWatchKey(key, session_)); watched != inodes_by_key_.end()) {
-    return watched->second;
+  for (const LeaseKey watched_key : {GetSharedWatchKey(key), GetWatchKey(key, session_)}) {
+    if (const auto watched = inodes_by_key_.find(watched_key); watched != inodes_by_key_.end()) return watched->second;
   }
   // The revocation of a lease precedes its change, so any other cover suffices.
   const auto leased = inodes_by_key_.find(key);
@@ -271,7 +271,7 @@ Task<> InodeWatcher::ReplaceReturnedLeases(InodeId removed_inode) {
 Task<> InodeWatcher::Drop(std::vector<LeaseKey> keys) {
   std::vector<SharedInode> inodes;
   if (std::ranges::count(keys, kAllLeaseKeys) > 0) {
-    for (const auto& [id, inode] : inodes_) inodes.push_back(inode);
+    for (const auto& [id, inode] : inodes_) inodes.emplace_back(inode)->prefers_lease = true;
   } else {
     for (const LeaseKey key : keys) {
       if (SharedInode inode = FindUncoveredInode(key)) inodes.push_back(std::move(inode));
@@ -282,13 +282,41 @@ Task<> InodeWatcher::Drop(std::vector<LeaseKey> keys) {
   return RefreshInodes(inodes);
 }
 
+std::optional<Task<>> InodeWatcher::HandleNotices(std::span<const LeaseRevocation> notices) {
+  ViewReader& reader = client_.reader();
+  std::vector<SharedInode> inodes;
+  for (const auto& [key, notice] : notices) {
+    const auto found = inodes_by_key_.find(GetSharedWatchKey(key));
+    if (found == inodes_by_key_.end()) {
+      reader.DropWatch(key);
+      continue;
+    }
+    const SharedInode& inode = found->second;
+    const bool includes_content = found->first == GetContentKey(client_.volume().id, inode->inode);
+    if (includes_content != inode->GetUsage().is_readable) {
+      reader.DropWatch(key);
+      inode->needs_query = true;
+    } else if (notice->attributes) {
+      reader.ApplyNotice(MakeWatchQuery(inode->inode, includes_content), *notice);
+    } else {
+      continue;
+    }
+    if (inodes.empty() || inodes.back() != inode) inodes.push_back(inode);
+  }
+  if (inodes.empty()) return std::nullopt;
+  for (const SharedInode& inode : inodes) inode->poll_interval = kMinRetryDelay;
+  return RefreshInodes(inodes, /*is_for_notice=*/true);
+}
+
 void InodeWatcher::MarkUncovered(OpenInode& inode) {
   inode.is_covered = false;
   if (!inode.handles.empty()) uncovered_inodes_.insert(inode.inode);
 }
 
-void InodeWatcher::RequestRefresh(const SharedInode& inode) {
+void InodeWatcher::RequestRefresh(const SharedInode& inode, bool is_for_notice) {
   MarkUncovered(*inode);
+  inode->needs_query |= !is_for_notice;
+  inode->notice_floor = is_for_notice ? std::optional(client_.reader().floor()) : std::nullopt;
   if (!is_running_) return;
   ++inode->request_count;
   inode->changed.NotifyAll();
@@ -299,10 +327,10 @@ void InodeWatcher::RequestRefresh(const SharedInode& inode) {
   current_task_context = request_id;
 }
 
-Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes) {
+Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes, bool is_for_notice) {
   std::vector<std::pair<SharedInode, uint64_t>> requests;
   for (const SharedInode& inode : inodes) {
-    RequestRefresh(inode);
+    RequestRefresh(inode, is_for_notice);
     if (CanWatch()) requests.emplace_back(inode, inode->request_count);
   }
   return WaitForRefreshes(std::move(requests));
@@ -346,23 +374,35 @@ Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
   inode->is_refreshing = false;
 }
 
+Task<std::optional<Attributes>> InodeWatcher::FetchAttributes(OpenInode& inode, Usage usage) {
+  ViewReader& reader = client_.reader();
+  const bool needs_query = std::exchange(inode.needs_query, false);
+  const bool prefers_lease = std::exchange(inode.prefers_lease, false) && !(usage.is_readable && usage.is_writable);
+  if (std::exchange(inode.notice_floor, std::nullopt) == reader.floor() && !needs_query) {
+    const auto watch = reader.FindLeasedAttributes(MakeWatchQuery(inode.inode, usage.is_readable));
+    if (watch) co_return watch->attributes;
+  }
+  // A gateway answers all its hosts from one lease, but each watch is a query at the leader.
+  if (prefers_lease || !NeedsWatch(inode.inode, usage)) {
+    const GetAttributesQuery query{inode.inode, /*is_for_traversal=*/!usage.is_readable};
+    std::optional<Attributes> attributes;
+    if (!usage.is_readable) {
+      attributes = co_await reader.PeekAttributes(query);
+    } else if (const Result<Attributes> answer = co_await reader.RunQuery(query); answer.ok()) {
+      attributes = *answer;
+    }
+    if (!prefers_lease || !attributes || !NeedsWatch(inode.inode, usage)) co_return attributes;
+  }
+  const Result<Attributes> answer = co_await AcquireWatch(inode.inode, usage, kMaxRefreshRetryDelay);
+  co_return answer.ok() ? std::optional(*answer) : std::nullopt;
+}
+
 Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
   OpenInode& inode = *shared_inode;
   const Semaphore::Permit permit = co_await refresh_slots_.Acquire();
   if (inode.handles.empty()) co_return false;
   const Usage usage = inode.GetUsage();
-  ViewReader& reader = client_.reader();
-  const GetAttributesQuery query{inode.inode, /*is_for_traversal=*/!usage.is_readable};
-  std::optional<Attributes> attributes;
-  if (NeedsWatch(inode.inode, usage)) {
-    const Result<Attributes> answer = co_await AcquireWatch(inode.inode, usage, kMaxRefreshRetryDelay);
-    if (answer.ok()) attributes = *answer;
-  } else if (usage.is_readable) {
-    const Result<Attributes> answer = co_await reader.RunQuery(query);
-    if (answer.ok()) attributes = *answer;
-  } else {
-    attributes = co_await reader.PeekAttributes(query);
-  }
+  const std::optional<Attributes> attributes = co_await FetchAttributes(inode, usage);
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage);
   inode.update_attributes = *attributes;

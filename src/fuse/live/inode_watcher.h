@@ -2,9 +2,9 @@
 // mappings, splices, copies and asynchronous reads, and its own owner for fchmod and the like.
 //
 // An inode is *covered* while the kernel is up to date and this host holds a lease or a watch (WatchInodeQuery) that
-// precedes any other host's change. A revocation is acknowledged only after a *refresh*, which acquires a watch and
-// updates the kernel. So another host's change returns only once the kernel has it. An inode that cannot be covered,
-// as without leases, is polled.
+// precedes any other host's change. A revocation or a notice is acknowledged only after a *refresh*, which updates the
+// kernel, and after a revocation first acquires a watch. So another host's change returns only once the kernel has it.
+// An inode that cannot be covered, as without leases, is polled.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -72,6 +72,7 @@ class InodeWatcher final : public ExternalCache {
 
   bool TryDrop(LeaseKey key) override;
   Task<> Drop(std::vector<LeaseKey> keys) override;
+  std::optional<Task<>> HandleNotices(std::span<const LeaseRevocation> notices) override;
 
  private:
   struct MutationReply {
@@ -90,6 +91,11 @@ class InodeWatcher final : public ExternalCache {
     // A refresh satisfies the requests that preceded its start.
     uint64_t request_count = 0;
     uint64_t satisfied_request_count = 0;
+    // This host's floor after the notice that the next refresh is for. While that is the floor, the watch has the
+    // newest attributes that this host can know.
+    std::optional<Version> notice_floor;
+    bool needs_query = false;                  // The next refresh is not only for notices.
+    bool prefers_lease = false;                // Nothing suggests that the inode is changing.
     Duration poll_interval = Duration::max();  // While it is shorter than that of the sweep.
     WaitQueue changed;
     // Of the last refresh that has begun to update the kernel.
@@ -108,10 +114,12 @@ class InodeWatcher final : public ExternalCache {
   // Returns the inode that has lost its cover with `key`, or null.
   SharedInode FindUncoveredInode(LeaseKey key);
   void MarkUncovered(OpenInode& inode);
-  void RequestRefresh(const SharedInode& inode);
+  void RequestRefresh(const SharedInode& inode, bool is_for_notice = false);
   Task<> WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_t>> requests);
-  Task<> RefreshInodes(const std::vector<SharedInode>& inodes);
+  Task<> RefreshInodes(const std::vector<SharedInode>& inodes, bool is_for_notice = false);
   Task<> RunRefreshes(SharedInode inode);
+  // Acquires a cover if the inode has none.
+  Task<std::optional<Attributes>> FetchAttributes(OpenInode& inode, Usage usage);
   // Returns whether the inode is covered, unless a revocation has arrived meanwhile.
   Task<bool> Refresh(const SharedInode& inode);
   Task<> RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,

@@ -53,6 +53,9 @@ class KernelCache final : public ExternalCache {
 
   bool TryDrop(LeaseKey key) override;
   Task<> Drop(std::vector<LeaseKey> keys) override;
+  std::optional<Task<>> HandleNotices(std::span<const LeaseRevocation> notices) override {
+    return open_inodes_.HandleNotices(notices);
+  }
 
  private:
   enum class Subject : uint8_t { kName, kAttributes };

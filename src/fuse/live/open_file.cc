@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMinLockPollInterval = 1ms;
 constexpr Duration kMaxLockPollInterval = 100ms;
+constexpr Duration kLockQueueRetryInterval = 2s;
 constexpr Duration kRetryInterval = 1s;
 // No caller waits for a CloseFile, but a commit of its own would delay the caller's next one.
 constexpr Duration kMaxFinishDelay = 5ms;
@@ -31,6 +32,19 @@ bool HasFallback(ChangeKind kind, const Status& error) {
   return error.code == ErrorCode::kInterrupted ||
          (kind == ChangeKind::kAllocation && error.code == ErrorCode::kNotSupported) ||
          (kind == ChangeKind::kCopy && error.code == ErrorCode::kInvalidArgument);
+}
+
+Task<> ForwardNotifications(WaitQueue& source, bool& is_notified, WaitQueue& target) {
+  while (true) {
+    co_await source.Wait();
+    is_notified = true;
+    target.NotifyAll();
+  }
+}
+
+Task<> WaitForTurn(ViewReader& reader, TestLockQuery query, std::optional<Status>& result, WaitQueue& completed) {
+  result = co_await reader.WaitForLockTurn(query);
+  completed.NotifyAll();
 }
 
 }  // namespace
@@ -423,7 +437,8 @@ Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
   co_return co_await client_.reader().RunQuery(TestLockQuery{inode(), client_.session(), lock});
 }
 
-// Polls with a query, which costs no log entry. An unlock on this host ends the wait at once.
+// Waits in the leader's queue. While that fails, it polls with a query, which also finds another gateway. An unlock on
+// this host ends the wait at once.
 // Waiters for the same lock whose owners hold none have the same conflicts, so only one of them polls. Otherwise each
 // would commit an attempt whenever the lock is free, and the next unlock would wait for all of those.
 Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_interrupted) {
@@ -433,9 +448,24 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
   const absl::Cleanup stop_polling = [&] {
     if (is_poller) polled_locks_.erase(key);
   };
+  WaitQueue woken;
+  bool has_local_change = false;
+  bool is_queued = false;
+  std::optional<Status> turn;
+  TimePoint next_queue_time = TimePoint::min();
+  TaskGroup tasks;
+  tasks.Spawn(ForwardNotifications(lock_changed_, has_local_change, woken));
   for (Duration interval = kMinLockPollInterval;; interval = std::min(2 * interval, kMaxLockPollInterval)) {
-    co_await WaitUntil(runtime_, lock_changed_, runtime_.Now() + interval / 2 + runtime_.GetRandomDuration(interval));
+    if (!has_local_change && !turn) {
+      co_await WaitUntil(runtime_, woken, runtime_.Now() + interval / 2 + runtime_.GetRandomDuration(interval));
+    }
     if (is_interrupted()) co_return MakeError(ErrorCode::kInterrupted);
+    if (turn && turn->ok()) co_return Status();
+    if (std::exchange(turn, std::nullopt)) {
+      is_queued = false;
+      next_queue_time = runtime_.Now() + kLockQueueRetryInterval;
+    }
+    if (!std::exchange(has_local_change, false) && is_queued) continue;
     // After a failure all waiters poll, so that their timeouts do not add up.
     if (!is_poller && failed_poll_count_ == failed_poll_count &&
         !state_.lock_handles.contains({lock.owner, lock.is_flock})) {
@@ -445,6 +475,9 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
     const Result<FileLock> conflict = co_await TestLock(lock);
     if (!conflict.ok()) ++failed_poll_count_;
     if (!conflict.ok() || conflict->type == LockType::kUnlocked) co_return conflict.status();
+    if (runtime_.Now() >= next_queue_time && !std::exchange(is_queued, true)) {
+      tasks.Spawn(WaitForTurn(client_.reader(), {inode(), client_.session(), lock}, turn, woken));
+    }
   }
 }
 

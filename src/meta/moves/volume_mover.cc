@@ -143,10 +143,10 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
         freeze_deadline.reset();
         continue;
       }
-      ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange(
-          [] { return std::vector{kAllLeaseKeys}; }, ProposeMigrationStep({page.volume, MigrationStep::kPrepare})));
-      // Watchers have renewed their watches during that revocation. The target's changes wait until these have ended.
-      leases_.watches().StartRevokingAll();
+      ROWAN_CO_RETURN_IF_ERROR(
+          co_await leases_.RunVolumeChange(page.volume, ProposeMigrationStep({page.volume, MigrationStep::kPrepare})));
+      // The target's changes wait until these have ended.
+      co_await leases_.watches().StartRevokingVolume(page.volume);
       is_frozen = true;
     }
   }

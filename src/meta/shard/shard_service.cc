@@ -12,11 +12,18 @@ constexpr Duration kExpiryPollInterval = 10ms;
 constexpr Duration kMapCheckPollInterval = 5ms;
 
 template <typename Request>
-bool EndsAllReadLeases(const Request& request) {
+constexpr bool kMayChangeWholeVolume =
+    std::is_same_v<Request, UpdateMirrorRequest> || std::is_same_v<Request, ResizeShardVolumeRequest> ||
+    std::is_same_v<Request, DeleteShardVolumeRequest>;
+
+template <typename Request>
+bool ChangesWholeVolume(const Request& request) {
   if constexpr (std::is_same_v<Request, UpdateMirrorRequest>) {
     return std::holds_alternative<FinishMirrorRound>(request.step);
   }
-  return std::is_same_v<Request, ResizeShardVolumeRequest> || std::is_same_v<Request, DeleteShardVolumeRequest>;
+  // No leased answer depends on a quota.
+  if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest>) return request.block_size_bytes.has_value();
+  return std::is_same_v<Request, DeleteShardVolumeRequest>;
 }
 
 }  // namespace
@@ -29,6 +36,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       recalls(std::make_shared<RecallManager>(context.runtime, shard, options)),
       cuts(std::make_shared<CutCoordinator>(context.runtime, shard, recalls)),
       drains(context.runtime, shard),
+      lock_queues(context.runtime, shard, *recalls),
       pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, *leases, expiry_monitor, payload, options),
@@ -50,11 +58,13 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
     : context_(context), options_(options), payload_(context, kRewritePayloadOptions), shard_(context, group) {
   RpcServer& server = context_.rpc_server;
   server.Register(this, &ShardService::HandleCommit);
+  server.Register(this, &ShardService::HandleAwaitWatchers);
   server.Register(this, &ShardService::HandleValidate);
   server.Register(this, &ShardService::HandleSyncLeases);
   server.Register(this, &ShardService::HandleRenew);
   server.Register(this, &ShardService::HandleWatchRecalls);
   server.Register(this, &ShardService::HandleRecall);
+  server.Register(this, &ShardService::HandleWaitForLock);
   server.Register(this, &ShardService::HandleDrain);
   server.Register(this, &ShardService::HandleMove);
   server.Register(this, &ShardService::HandleProposal<ReceiveVolumeRequest, ReceiveVolumeCommand>);
@@ -136,12 +146,11 @@ Status ShardService::CheckLeadership(GroupId group) {
 }
 
 template <typename Command>
-Task<Result<typename Command::Response>> ShardService::ProposeChange(Command command,
-                                                                     LeaseAuthority::KeyLister list_keys) {
+Task<Result<typename Command::Response>> ShardService::ProposeVolumeChange(Command command) {
   const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  auto response =
-      co_await leases->RunChange(std::move(list_keys), shard_.ProposeInTerm(leadership_->term, std::move(command)));
-  if (response.ok()) co_await leases->watches().RevokeAll();
+  const VolumeId volume = command.volume;
+  auto response = co_await leases->RunVolumeChange(volume, shard_.ProposeInTerm(leadership_->term, std::move(command)));
+  if (response.ok()) co_await leases->watches().RevokeVolume(volume);
   co_return response;
 }
 
@@ -179,8 +188,8 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
 
 template <typename Request, typename Command>
 Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request request) {
-  if (EndsAllReadLeases(request)) {
-    co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
+  if constexpr (kMayChangeWholeVolume<Request>) {
+    if (ChangesWholeVolume(request)) co_return co_await ProposeVolumeChange(ConvertFields<Command>(request));
   }
   if constexpr (std::is_same_v<Request, ReceiveVolumeRequest>) {
     if (request.is_last) {
@@ -283,6 +292,11 @@ Task<Result<RecallState>> ShardService::HandleRecall(const PeerIdentity& /*peer*
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
   co_return co_await recalls->HandleRecall(request.recall, kMaxRecallWait);
+}
+
+Task<Result<bool>> ShardService::HandleWaitForLock(const PeerIdentity& /*peer*/, WaitForShardLockRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await leadership_->lock_queues.Wait(request.wait);
 }
 
 Task<Result<Duration>> ShardService::HandleDrain(const PeerIdentity& /*peer*/, DrainVolumeRequest request) {

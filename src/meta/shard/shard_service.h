@@ -9,6 +9,7 @@
 #include "meta/reclamation/recoder.h"
 #include "meta/reclamation/space_reclaimer.h"
 #include "meta/shard/batch_pacer.h"
+#include "meta/shard/lock_queues.h"
 #include "meta/shard/recall_manager.h"
 #include "meta/shard/volume_name_service.h"
 #include "meta/snapshots/backup_worker.h"
@@ -41,6 +42,7 @@ class ShardService {
     std::shared_ptr<RecallManager> recalls;
     std::shared_ptr<CutCoordinator> cuts;
     VolumeDrains drains;
+    LockQueues lock_queues;
     BatchPacer pacer;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
@@ -62,9 +64,9 @@ class ShardService {
   // kNotLeader unless `group` is this shard, and this node leads it.
   Status CheckLeadership(GroupId group);
 
-  // Proposes `request` once the leases on its keys have ended.
+  // Proposes `command` once the leases on its volume have ended, and then revokes the volume's watches.
   template <typename Command>
-  Task<Result<typename Command::Response>> ProposeChange(Command command, LeaseAuthority::KeyLister list_keys);
+  Task<Result<typename Command::Response>> ProposeVolumeChange(Command command);
   // Proposes `command` while `inode` has no write lease, as in CutCoordinator::RunCut.
   template <typename Command>
   Task<Result<typename Command::Response>> ProposeCut(Command command, InodeId inode);
@@ -86,11 +88,13 @@ class ShardService {
   Task<Result<typename Request::Response>> HandleSpaceQuery(const PeerIdentity& peer, Request request);
   Task<Result<AuditPage>> HandleListAuditRecords(const PeerIdentity& peer, ListAuditRecordsRequest request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
+  Task<Result<Empty>> HandleAwaitWatchers(const PeerIdentity& peer, AwaitWatchersRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);
   Task<Result<std::vector<Result<RecallNotice>>>> HandleWatchRecalls(const PeerIdentity& peer,
                                                                      WatchShardRecallsRequest request);
   Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallFromShardRequest request);
+  Task<Result<bool>> HandleWaitForLock(const PeerIdentity& peer, WaitForShardLockRequest request);
   Task<Result<Duration>> HandleDrain(const PeerIdentity& peer, DrainVolumeRequest request);
   Task<Result<bool>> HandleMove(const PeerIdentity& peer, MoveShardVolumeRequest request);
   Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);

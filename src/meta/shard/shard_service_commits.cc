@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "lease/lease_keys.h"
+#include "meta/shard/commit_leases.h"
 #include "meta/shard/shard_service.h"
 
 namespace rowan {
@@ -15,49 +15,17 @@ constexpr Duration kMaxHoldWait = 500ms;
 bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) {
   VolumeId checked_volume;
   return std::ranges::any_of(mutations, [&](const Mutation& mutation) {
-    if (std::exchange(checked_volume, mutation.volume) == mutation.volume) return false;
-    const Result<VolumeSummary> summary = state.queries().GetVolumeSummary(mutation.volume);
-    return summary.ok() && summary->hold.has_value();
+    return std::exchange(checked_volume, mutation.volume) != mutation.volume && IsVolumeHeld(state, mutation.volume);
   });
 }
 
-std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations) {
-  const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
-    const Result<Answer> child = state.queries().AnswerQuery({.view = {volume}, .query = lookup}).answer;
-    return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
-  };
-  state.queries().PrefetchNames(mutations);
-  std::vector<LeaseKey> keys;
+std::vector<RevocationRounds::SharedRound> StartWriteLeaseProbes(WatchTable& watches,
+                                                                 const std::vector<Mutation>& mutations) {
+  std::vector<RevocationRounds::SharedRound> rounds;
   for (const Mutation& mutation : mutations) {
-    AppendChangedKeys(mutation, find_child, keys);
-    AppendAbortedKeys(state, mutation, keys);
+    std::ranges::move(watches.StartWriteLeaseProbe(mutation), std::back_inserter(rounds));
   }
-  return keys;
-}
-
-// Fills MutationResult::leased_answers, right after `request` has applied.
-void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder, const CommitRequest& request,
-                      CommitResponse& response) {
-  std::vector<std::pair<MutationResult*, LeasedAnswer>> candidates;
-  std::vector<LeaseKeys> keys;
-  for (size_t index = 0; index < request.mutations.size(); ++index) {
-    const Mutation& mutation = request.mutations[index];
-    Result<MutationResult>& result = response.mutation_results[index];
-    if (!mutation.requests_leases || !result.ok()) continue;
-    for (Query& follow_up : ListFollowUpQueries(mutation, *result)) {
-      ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
-      VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
-      keys.push_back(GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
-      candidates.emplace_back(&*result, LeasedAnswer{std::move(query.query), std::move(answer)});
-    }
-  }
-  if (keys.empty() || !shard.CheckStorage().ok()) return;
-  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
-  for (size_t index = 0; index < grants.size(); ++index) {
-    auto& [result, leased] = candidates[index];
-    leased.response.lease = grants[index];
-    if (grants[index]) result->leased_answers.push_back(std::move(leased));
-  }
+  return rounds;
 }
 
 }  // namespace
@@ -99,24 +67,38 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   }
   const LeaseReturn lease_return = std::exchange(request.lease_return, {});
   leadership_->leases->HandleReturn(lease_return);
-  const TimePoint deadline = context_.runtime.Now() + kMaxHoldWait;
-  while (IsAnyVolumeHeld(shard_.state(), request.mutations) &&
-         co_await WaitUntil(context_.runtime, shard_.proposal_completed(), deadline)) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
-  }
-  const auto list_keys = [&] { return ListChangedKeys(shard_.state(), request.mutations); };
+  const auto list_keys = [&] { return ListMutationKeys(shard_.state(), request.mutations).all.keys; };
   co_await shard_.group().PreloadRecords(list_keys);
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
+  const Term term = leadership_->term;
+  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  const bool may_defer = context_.cluster.topology().feature_version >= kFeatureVersion5;
+  MutationKeys keys = ListMutationKeys(shard_.state(), request.mutations);
+  std::vector<DeferredMutations> blocked;
+  if (may_defer) blocked = DeferBlockedMutations(shard_.state(), *leases, keys, request.mutations);
+  bool are_keys_outdated = !blocked.empty();
+  const TimePoint deadline = context_.runtime.Now() + kMaxHoldWait;
+  while (IsAnyVolumeHeld(shard_.state(), request.mutations) && context_.runtime.Now() < deadline) {
+    are_keys_outdated = true;
+    co_await WaitUntil(context_.runtime, shard_.proposal_completed(), deadline);
+    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
+  }
   leadership_->expiry_monitor.RecordMutations(request.mutations);
   request.is_space_low = shard_.group().IsSpaceLow();
   const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
-  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  Task<Result<CommitResponse>> proposal = ProposeCommit(leadership_->term, ConvertFields<CommitCommand>(request));
-  co_await leases->watches().RevokeForWriteLeases(request.mutations);
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await leases->RunChange(list_keys, std::move(proposal)));
+  if (auto probes = StartWriteLeaseProbes(leases->watches(), request.mutations); !probes.empty()) {
+    are_keys_outdated = true;
+    co_await leases->rounds().WaitForRounds(std::move(probes));
+    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
+  }
+  if (are_keys_outdated) keys = ListMutationKeys(shard_.state(), request.mutations);
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
+                            co_await leases->RunCommit(list_keys, std::move(keys.all),
+                                                       ProposeCommit(term, ConvertFields<CommitCommand>(request))));
   if (CheckLeadership(group).ok()) {
     leadership_->transaction_worker.HandleMutations(request.mutations);
-    AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
+    leadership_->lock_queues.HandleMutations(request.mutations, response.mutation_results);
+    AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request.mutations, response);
     for (size_t index = 0; index < request.mutations.size(); ++index) {
       if (response.mutation_results[index].ok()) leadership_->recalls->RecordFlush(request.mutations[index]);
       if (response.mutation_results[index].code() != ErrorCode::kRecallNeeded) continue;
@@ -126,8 +108,30 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   response.commit_point = shard_.GetCommitPoint();
   response.is_witnessed = shard_.group().HasWitnesses();
   response.batch_interval = batch_interval;
-  co_await leases->watches().RevokeForChanges(request.mutations, response.mutation_results);
+  const auto read_attributes = [&](VolumeId volume, InodeId inode) -> VersionedAnswer {
+    if (!IsLeading()) return {.answer = shard_.group().MakeNotLeaderError()};
+    VersionedAnswer answer =
+        shard_.state().queries().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}});
+    if (Status status = shard_.CheckStorage(); !status.ok()) answer.answer = std::move(status);
+    return answer;
+  };
+  response.deferred = leases->watches().StartNotices(request.mutations, response.mutation_results, read_attributes);
+  if (!may_defer || shard_.group().GetLeaderTerm() != term) {
+    for (DeferredMutations& deferred : std::exchange(response.deferred, {})) {
+      co_await leases->watches().WaitForWatchers(*std::move(deferred.watches));
+    }
+  }
+  RestoreBlockedMutations(std::move(blocked), response);
+  if (!response.deferred.empty()) response.term = term;
   co_return response;
+}
+
+Task<Result<Empty>> ShardService::HandleAwaitWatchers(const PeerIdentity& /*peer*/, AwaitWatchersRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  if (leadership_->term != request.term) co_return MakeError(ErrorCode::kStale, "term {} has ended", request.term);
+  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  co_await leases->watches().WaitForWatchers(std::move(request.watches));
+  co_return Empty();
 }
 
 }  // namespace rowan

@@ -44,9 +44,11 @@ bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector
   for (size_t index = 0; index < queries.size(); ++index) {
     const ViewQuery& query = queries[index];
     VersionedAnswer& answer = answers[index];
-    answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false));
+    answer.lease =
+        leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false), query.view.volume);
     if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
-      answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
+      answer.lease =
+          leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true), query.view.volume);
     }
     const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
     if (watch != nullptr && answer.answer.ok() && !query.view.snapshot) {
@@ -62,8 +64,7 @@ bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector
 // other gets a lease on its name and permissions, which answers several later requests of the same system call.
 bool LeaseChangedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
                        const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
-  std::vector<VersionedAnswer*> candidates;
-  std::vector<LeaseKeys> keys;
+  bool has_granted = false;
   for (size_t index = 0; index < queries.size(); ++index) {
     const ViewQuery& query = queries[index];
     VersionedAnswer& answer = answers[index];
@@ -76,15 +77,12 @@ bool LeaseChangedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId 
       file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
       if (answer.lease || file_keys.subject == whole_key) continue;
     }
-    candidates.push_back(&answer);
-    keys.push_back(file_keys);
+    if (const std::optional<LeaseGrant> grant = leases.GrantAfterChange(holder, file_keys, query.view.volume)) {
+      answer.lease = grant;
+      has_granted = true;
+    }
   }
-  if (keys.empty()) return false;
-  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
-  for (size_t index = 0; index < grants.size(); ++index) {
-    if (grants[index]) candidates[index]->lease = grants[index];
-  }
-  return std::ranges::any_of(grants, [](const auto& grant) { return grant.has_value(); });
+  return has_granted;
 }
 
 }  // namespace

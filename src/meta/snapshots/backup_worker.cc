@@ -72,8 +72,8 @@ Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhas
   }
   finishing_volumes_.insert(volume);
   const absl::Cleanup finish = [&] { finishing_volumes_.erase(volume); };
-  ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; }, std::move(proposal)));
-  co_await leases_.watches().RevokeAll();
+  ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunVolumeChange(volume, std::move(proposal)));
+  co_await leases_.watches().RevokeVolume(volume);
   co_return Status{};
 }
 

@@ -70,8 +70,10 @@ Task<Status> TransactionWorker::RunStep(volume::NextCommitStep step) {
   if (!command.may_publish && !is_notifying) co_return (co_await shard_.ProposeInTerm(term_, command)).status();
 
   ROWAN_CO_ASSIGN_OR_RETURN(std::optional<std::vector<LeaseKey>> keys, co_await ListClaimedKeys(volume, step.root));
-  if (!is_notifying) co_return co_await ProposeChange(command, std::move(keys).value_or(std::vector{kAllLeaseKeys}));
-  co_await (keys ? leases_.watches().RevokeForKeys(volume, *keys) : leases_.watches().RevokeAll());
+  if (!is_notifying && keys) co_return co_await ProposeChange(command, *std::move(keys));
+  if (!is_notifying)
+    co_return (co_await leases_.RunVolumeChange(volume, shard_.ProposeInTerm(term_, command))).status();
+  co_await (keys ? leases_.watches().RevokeForKeys(volume, *keys) : leases_.watches().RevokeVolume(volume));
   co_return co_await ProposeChange(command, ListInodeKeys(volume, step.root));
 }
 

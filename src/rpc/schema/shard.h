@@ -37,6 +37,33 @@ struct Relocation {
   StoredRange payload;
 };
 
+// The notices and revocations of watches that a commit has started.
+struct PendingWatches {
+  VolumeId volume;
+  std::vector<LeaseKey> keys;
+  uint64_t begin_round = 0;
+  uint64_t end_round = 0;
+};
+
+// Mutations of a commit that wait for the same hosts, for which the commit's others need not wait.
+struct DeferredMutations {
+  std::vector<uint32_t> indexes;
+  // If set, they have applied, and their results may be passed on after an AwaitWatchersRequest. Otherwise they have
+  // been left out of the entry, and the gateway sends them again in a commit of their own.
+  std::optional<PendingWatches> watches;
+};
+
+// Answered once the watchers have acknowledged or their leases have expired, which takes at most kLeaseDuration. After
+// an error, the gateway waits for that long itself.
+struct AwaitWatchersRequest {
+  static constexpr Method kMethod{305, "AwaitWatchers", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  Term term;
+  PendingWatches watches;
+};
+
 struct CommitResponse {
   CommitPoint commit_point;
   std::vector<Result<MutationResult>> mutation_results;
@@ -46,6 +73,8 @@ struct CommitResponse {
   static constexpr size_t kBaseFieldCount = 4;
   // The shard has witnesses. Until it has, the gateway flushes `commit_point` before it acknowledges a result (I15).
   bool is_witnessed = false;
+  std::vector<DeferredMutations> deferred;  // Only from feature version 5, at which every gateway knows it.
+  Term term;                                // In which the leader has deferred them.
 };
 
 // One log entry. Each mutation is deduplicated first; a new one then fails with kFenced unless `generation` is the

@@ -40,7 +40,7 @@ class LeaseTest : public testing::Test {
 
   // The grant that follows a change, as it leaves the relay.
   std::optional<LeaseGrant> GrantToWriter(LeaseKey key) {
-    const auto grant = authority_->GrantAfterChange(relay_.id(), std::vector<LeaseKeys>{{key}}).front();
+    const auto grant = authority_->GrantAfterChange(relay_.id(), {key});
     return relay_.DelegateLease({client_.id(), true, true}, relay_.Accept(grant));
   }
 
@@ -81,7 +81,7 @@ class LeaseTest : public testing::Test {
   TimePoint append_time_;
   std::shared_ptr<LeaseAuthority> authority_ = std::make_shared<LeaseAuthority>(runtime_, LeaseOptions{});
   LeaseRelay relay_{runtime_, std::bind_front(&LeaseTest::SendToAuthority, this)};
-  LeaseHolder client_{std::bind_front(&LeaseTest::SendToRelay, this)};
+  LeaseHolder client_{runtime_, std::bind_front(&LeaseTest::SendToRelay, this)};
 };
 
 TEST_F(LeaseTest, ChangeRevokesItsKeyAlone) {
@@ -108,7 +108,7 @@ TEST_F(LeaseTest, ChangeWaitsOutTheTermOfAnUnreachableClient) {
 TEST_F(LeaseTest, HolderWithTooManyKeysLosesFewOfThemAndDelaysNoOtherChange) {
   constexpr uint64_t kFirstKey = 100;
   std::vector<LeaseTicket> tickets;
-  for (uint64_t index = 0; index <= LeaseGrantor::kMaxKeysPerHolder; ++index) {
+  for (uint64_t index = 0; index <= kDefaultMaxLeaseCount / 4; ++index) {
     tickets.push_back(AcquireLease(LeaseKey(kFirstKey + index)));
   }
   EXPECT_FALSE(client_.Holds(tickets.back()));
@@ -127,7 +127,7 @@ TEST_F(LeaseTest, SecondChangeWaitsForTheRevocationOfTheFirst) {
 }
 
 TEST_F(LeaseTest, UnreachableClientDelaysNoChangeOfAnotherClientsKey) {
-  LeaseHolder other_client([this](LeaseSync sync, Duration) { return relay_.HandleSync(sync); });
+  LeaseHolder other_client(runtime_, [this](LeaseSync sync, Duration) { return relay_.HandleSync(sync); });
   ASSERT_TRUE(simulator_.Run(other_client.Renew()).ok());
   const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {kOtherKey}));
   ASSERT_TRUE(other_client.Accept(relay_.DelegateLease({other_client.id(), true, true}, relay_ticket)));
