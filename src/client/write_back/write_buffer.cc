@@ -9,6 +9,7 @@ namespace rowan {
 namespace {
 
 constexpr size_t kPieceBytes = kMiB;
+constexpr size_t kMinUncopiedWriteBytes = 64 * kKiB;
 // Scattered small writes are held back until there are this many, so that they share an object and a commit.
 constexpr size_t kMaxHeldBackPieceCount = kBufferedChangeWindow / 2;
 constexpr size_t kMaxInFlightBytes = 16 * kMiB;
@@ -82,25 +83,32 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
   return range;
 }
 
+BufferList WriteBuffer::Piece::GetData() const {
+  BufferList data = head;
+  data.Append(tail.Slice(0, size - head.size()));
+  return data;
+}
+
 void WriteBuffer::StoreBytes(Piece& piece, uint64_t offset, Buffer data) {
   const size_t previous_size = piece.size;
-  const size_t previous_capacity = piece.storage.size();
-  if (piece.size == 0) {
-    piece.offset = offset;
-    piece.size = data.size();
-    piece.storage = std::move(data);
+  const size_t previous_capacity = piece.GetCapacity();
+  if (piece.size == 0) piece.offset = offset;
+  const size_t start = offset - piece.offset;
+  const size_t size = std::max(piece.size, start + data.size());
+  if (piece.size == 0 || (start == piece.size && start == previous_capacity && data.size() >= kMinUncopiedWriteBytes)) {
+    piece.head.Append(std::exchange(piece.tail, std::move(data)));
   } else {
-    const size_t size = std::max<size_t>(piece.size, offset - piece.offset + data.size());
-    if (size > previous_capacity || piece.storage.IsShared()) {
+    if (start < piece.head.size() || size > previous_capacity || piece.tail.IsShared()) {
       Buffer storage = Buffer::Allocate(std::min(8 * size, kPieceBytes));
-      std::memcpy(storage.mutable_span().data(), piece.storage.data(), piece.size);
-      piece.storage = std::move(storage);
+      piece.GetData().CopyTo(storage.mutable_span());
+      piece.head = {};
+      piece.tail = std::move(storage);
     }
-    std::memcpy(piece.storage.mutable_span().data() + (offset - piece.offset), data.data(), data.size());
-    piece.size = size;
+    std::memcpy(piece.tail.mutable_span().data() + (start - piece.head.size()), data.data(), data.size());
   }
-  dirty_bytes_ += piece.storage.size() - previous_capacity;
-  memory_.dirty_bytes += piece.storage.size() - previous_capacity;
+  piece.size = size;
+  dirty_bytes_ += piece.GetCapacity() - previous_capacity;
+  memory_.dirty_bytes += piece.GetCapacity() - previous_capacity;
   memory_.dirty_payload_bytes[piece.user_id] += piece.size - previous_size;
 }
 
@@ -189,7 +197,7 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
                           .offset = piece.offset,
                           .clears_privilege_bits = piece.clears_privilege_bits,
                           .buffered = piece.change};
-    data = piece.storage.Slice(0, piece.size);
+    data = piece.GetData();
   }
   const Result<MutationResult> result = co_await commit_(std::move(operation), std::move(data));
   in_flight_bytes_ -= piece.size;
@@ -203,7 +211,7 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
   if (result.ok()) allowance_.UpdateLimit(result->allowance);
   // A piece may only have been queued, until every earlier one has been answered without an error too.
   for (; error_.ok() && committed_index_ < send_index_ && GetPiece(committed_index_).is_answered; ++committed_index_) {
-    const size_t capacity = GetPiece(committed_index_).storage.size();
+    const size_t capacity = GetPiece(committed_index_).GetCapacity();
     dirty_bytes_ -= capacity;
     memory_.dirty_bytes -= capacity;
     memory_.RemoveDirtyPayload(GetPiece(committed_index_).user_id, GetPiece(committed_index_).size);
@@ -226,8 +234,8 @@ void WriteBuffer::DropCommittedPieces(bool drops_all) {
           committed_bytes_ > kMaxCommittedBytes || memory_.committed_bytes > kMaxCommittedBytesPerClient)) {
     const Piece& piece = pieces_.front();
     unbuffered_size_ = std::max(unbuffered_size_, piece.GetEndOffset());
-    committed_bytes_ -= piece.storage.size();
-    memory_.committed_bytes -= piece.storage.size();
+    committed_bytes_ -= piece.GetCapacity();
+    memory_.committed_bytes -= piece.GetCapacity();
     pieces_.pop_front();
     ++first_index_;
     ++change_count_;
@@ -260,7 +268,7 @@ Buffer WriteBuffer::ReadRange(ByteRange range, const BufferList& committed_data)
     const uint64_t begin = std::max(piece.offset, range.offset);
     const uint64_t end = std::min(piece.GetEndOffset(), range.offset + range.length);
     if (begin < end) {
-      std::memcpy(&bytes[begin - range.offset], piece.storage.data() + (begin - piece.offset), end - begin);
+      piece.GetData().Slice(begin - piece.offset, end - begin).CopyTo(bytes.subspan(begin - range.offset));
     }
   }
   return data;

@@ -93,10 +93,13 @@ class WriteBuffer {
  private:
   struct Piece {
     uint64_t GetEndOffset() const { return offset + size; }
+    size_t GetCapacity() const { return head.size() + tail.size(); }
+    BufferList GetData() const;
 
     uint64_t offset = 0;
     size_t size = 0;  // 0 if it changes only attributes.
-    Buffer storage;   // It may be larger than `size`.
+    BufferList head;  // The buffers of large sequential writes, which are not copied.
+    Buffer tail;      // The remaining bytes, and space for more.
     bool clears_privilege_bits = false;
     BufferedChange change;
     bool is_answered = false;

@@ -83,6 +83,25 @@ TEST_F(WriteBufferTest, AnyCommitOrderGivesTheSequentialResult) {
   EXPECT_EQ(memory_.dirty_bytes, 0);
 }
 
+TEST_F(WriteBufferTest, LargeAppendsAndOverwritesGiveTheSequentialResult) {
+  std::mt19937 random(1);
+  std::string expected;
+  for (int index = 0; index < 200; ++index) {
+    const size_t overlap = random() % 4 == 0 ? std::min<size_t>(random() % (200 * kKiB), expected.size()) : 0;
+    const WriteData write{.offset = expected.size() - overlap};
+    const std::string data(1 + random() % (200 * kKiB), static_cast<char>(index));
+    AddWrite(write, data);
+    ApplyWrite(expected, write, data);
+    const ByteRange range{expected.size() - std::min<size_t>(expected.size(), 500 * kKiB), 500 * kKiB};
+    ASSERT_TRUE(buffer_.ReadRange(range, {}).view() == expected.substr(range.offset)) << index;
+    while (!commits_.empty()) CompleteCommit(0);
+  }
+  StartFlush();
+  while (!commits_.empty()) CompleteCommit(0);
+  EXPECT_TRUE(content_ == expected);
+  EXPECT_EQ(memory_.dirty_bytes, 0);
+}
+
 TEST_F(WriteBufferTest, SmallSequentialWritesMergeAndLeaveNoHole) {
   for (uint64_t offset = 0; offset < 10; ++offset) AddWrite({.offset = offset}, std::to_string(offset));
   StartFlush();
