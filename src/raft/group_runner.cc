@@ -168,7 +168,7 @@ Status GroupRunner::MakeNotLeaderError() const {
 Task<Result<std::any>> GroupRunner::Propose(Buffer command) {
   if (!GetLeaderTerm()) co_return MakeNotLeaderError();
   ROWAN_CO_ASSIGN_OR_RETURN(const LogIndex index, core_->Propose(std::move(command)));
-  proposals_.push_back({{core_->term(), index}});
+  proposals_.push_back({{core_->term(), index}, host_.runtime.Now()});
   ScheduleStep();
   co_return co_await proposals_.back().result.Take();
 }

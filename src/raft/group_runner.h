@@ -86,6 +86,7 @@ class GroupRunner : public RaftGroup {
 
   struct Proposal {
     LogPosition position;
+    TimePoint start_time;
     Future<Result<std::any>> result;
   };
 

@@ -19,7 +19,8 @@ struct RaftOptions {
   static constexpr Duration kPeerRecoveryTimeout = 1s;
   static constexpr Duration kObserverTimeout = 300ms;
   // How long a commit that a majority has waits for the other voters, before the leader also calls the witnesses.
-  static constexpr Duration kUnanimityTimeout = 2ms;
+  static constexpr Duration kMinUnanimityTimeout = 2ms;
+  static constexpr Duration kMaxUnanimityTimeout = 20ms;
   // Lets a majority of the voters commit and elect without the witnesses. It is off because an old disk can then lose
   // acknowledged writes. Turn it on only to repair a group that has lost a voter and most of its witnesses for good
   // (docs/runbooks.md, journal/old-disks.md).

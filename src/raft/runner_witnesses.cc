@@ -33,8 +33,12 @@ Task<> GroupRunner::CallWitness(WitnessCall call) {
   ScheduleStep();
 }
 
+// The witnesses would take about as long as the majority has, so the other voters get that time first. Busy disks make
+// every voter slow, and the witnesses' flushes would add to that load.
 Task<> GroupRunner::WaitForAllVoters(LogIndex index) {
-  co_await host_.runtime.Sleep(RaftOptions::kUnanimityTimeout);
+  const Duration majority_time = proposals_.empty() ? Duration() : host_.runtime.Now() - proposals_.front().start_time;
+  co_await host_.runtime.Sleep(
+      std::clamp(majority_time, RaftOptions::kMinUnanimityTimeout, RaftOptions::kMaxUnanimityTimeout));
   core_->EndWaitForAllVoters(index);
   ScheduleStep();
 }
