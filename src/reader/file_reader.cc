@@ -137,7 +137,8 @@ FileReader::Step FileReader::AcceptMap(Operation& read, Result<VersionedAnswer>&
   }
   read.speculation = nullptr;
   const size_t cost = kCacheEntryOverheadBytes + extents.extents.size() * sizeof(Extent);
-  read.map = std::make_shared<FileMap>(range, response->version, std::move(extents), ticket);
+  read.map =
+      std::make_shared<FileMap>(range, response->version, std::move(extents), ticket, response->GetChangeVersion());
   if (read.cache_alignment > 0) maps_.Insert(GetMapKey(read), read.map, cost);
   return Step::kReadPayload;
 }
@@ -163,7 +164,7 @@ FileReader::Step FileReader::AcceptPayload(Operation& read, Result<BufferList>& 
     read.response =
         ReadResponse{std::max(map.version, request.floor), std::move(*data),
                      read.leases != nullptr ? read.leases->DelegateLease(request.claim, map.ticket) : std::nullopt,
-                     map.extents.write_lease_holder};
+                     map.extents.write_lease_holder, map.change_version};
     return Step::kFinish;
   }
   // If an object was collected after an overwrite or a relocation, the whole read starts again (I6).

@@ -33,6 +33,7 @@ class FileReader {
     Version version;
     ExtentMap extents;
     std::optional<LeaseTicket> ticket;
+    Version change_version;  // As in VersionedAnswer.
   };
 
   enum class Step : uint8_t { kQueryMap, kReadPayload, kReadFragmented, kFinish };

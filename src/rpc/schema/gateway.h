@@ -68,6 +68,9 @@ struct ReadResponse {
 
   static constexpr size_t kBaseFieldCount = 3;
   SessionId write_lease_holder;  // As in Attributes.
+  Version change_version;        // As in VersionedAnswer.
+
+  Version GetChangeVersion() const { return change_version ? change_version : version; }
 };
 
 struct ReadRequest {

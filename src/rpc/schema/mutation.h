@@ -489,6 +489,9 @@ struct Mutation {
   bool requests_name_lease = false;
   // Its caller must close a file for which a drain waits, and cannot until this has applied. Feature version 4.
   bool bypasses_drain = false;
+  // Adds a shared watch (WatchInodeQuery) on the created file to the requested leases: on its content if true. Feature
+  // version 5.
+  std::optional<bool> watch_includes_content;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

@@ -268,6 +268,13 @@ struct VersionedAnswer {
   Version version;
   Result<Answer> answer;
   std::optional<LeaseGrant> lease;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // If set, `answer` shows no change that became visible after this version. A host's flushed floor needs to cover only
+  // that (I7).
+  Version change_version;
+
+  Version GetChangeVersion() const { return change_version ? change_version : version; }
 };
 
 }  // namespace rowan

@@ -33,6 +33,28 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   return volume.GetVisibleReader().AnswerQuery(query);
 }
 
+// For VersionedAnswer::change_version. Whatever binds a name to an inode changes that inode, and whatever removes a
+// name changes its directory. Reverts and long merges become visible after the versions that they give their inodes.
+Version FindChangeVersion(LiveVolume& volume, const Query& query, const Result<Answer>& answer) {
+  const VolumeHeader& header = volume.header;
+  if (header.is_block || header.backup.visible_snapshot) return {};
+  const QueryProperties properties = GetProperties(query);
+  const auto* lookup = std::get_if<LookupQuery>(&query);
+  const bool is_absent = answer.code() == ErrorCode::kNotFound || answer.code() == ErrorCode::kNoAttribute;
+  if (properties.lease == AnswerLease::kNone || GetBranchTag(properties.inode) || (!answer.ok() && !is_absent) ||
+      (lookup != nullptr && lookup->name == "..")) {
+    return {};
+  }
+  const auto get_version = [&](const Attributes* inode) -> Version {
+    if (inode == nullptr) return {};
+    const std::map<Version, Version>& merges = header.transactions.merge_intervals;
+    return std::max({inode->content_version, header.backup.last_revert_version,
+                     merges.empty() ? Version() : merges.rbegin()->first});
+  };
+  if (const Attributes* inode = GetAttributes(answer)) return get_version(inode);
+  return get_version(GetAttributes(volume.GetVisibleReader().AnswerQuery(GetAttributesQuery{properties.inode})));
+}
+
 // An overwrite also changes the records of the objects that it replaces.
 void TouchRange(LiveVolume& volume, InodeId inode, ByteRange range) {
   const Result<Answer> answer = AnswerLiveQuery(volume, GetExtentsQuery{inode, range});
@@ -110,7 +132,8 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
       read != nullptr && answer.ok() && !GetBranchTag(read->inode)) {
     volume.compaction_hints.RecordRead(read->inode, std::get<ExtentMap>(*answer).extents);
   }
-  return {version, std::move(answer)};
+  const Version change_version = std::min(FindChangeVersion(volume, query.query, answer), version);
+  return {version, std::move(answer), std::nullopt, change_version};
 }
 
 Result<const HistoryState*> ShardQueries::FindDifferenceHistory(const ReadDifferenceRequest& request) {
