@@ -72,13 +72,19 @@ add_layer(cli DEPENDS admin bench fuse monitor nbd node transfer LIBRARIES CLI11
 add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)
 
+add_executable(rowan-exec src/exec_main.cc)
+target_link_libraries(rowan-exec PRIVATE rowan_client)
+target_link_options(rowan-exec PRIVATE LINKER:--gc-sections)
+
 # The packages have their libraries there. DT_RPATH, unlike DT_RUNPATH, also applies to their own dependencies.
-target_link_options(rowan PRIVATE LINKER:--disable-new-dtags)
-set_target_properties(rowan PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "$ORIGIN/../lib/rowan")
+foreach(program rowan rowan-exec)
+  target_link_options(${program} PRIVATE LINKER:--disable-new-dtags)
+  set_target_properties(${program} PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "$ORIGIN/../lib/rowan")
+endforeach()
 
 add_executable(rowan_launcher src/launcher.cc)
 target_compile_options(rowan_launcher PRIVATE -fno-sanitize=all)
 target_link_options(rowan_launcher PRIVATE -fno-sanitize=all -static)
-add_dependencies(rowan rowan_launcher)
+add_dependencies(rowan rowan-exec rowan_launcher)
 
 add_subdirectory(tests EXCLUDE_FROM_ALL)

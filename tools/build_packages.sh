@@ -40,6 +40,7 @@ install_libraries() {
 # Installs the files that all packages have below the prefix $1, with the program in its subdirectory $2.
 install_files() {
   install -D "$binary" "$1/$2/rowan"
+  install --strip "$binary-exec" "$1/$2/rowan-exec"
   # The symbol table stays, for the stack trace of a crash.
   strip --strip-debug "$1/$2/rowan"
   install_libraries "$1"
@@ -59,13 +60,14 @@ install_files() {
 # Creates $1/usr. The loader has a fixed path there, so the program needs no launcher.
 install_system_files() {
   install_files "$1/usr" bin
-  patchelf --set-interpreter "/usr/lib/rowan/$(basename "$loader_path")" "$1/usr/bin/rowan"
+  patchelf --set-interpreter "/usr/lib/rowan/$(basename "$loader_path")" "$1"/usr/bin/rowan{,-exec}
 }
 
 build_tarball() {
   local prefix=rowan-$version
   install_files "$prefix" libexec
   install -D --strip "${binary}_launcher" "$prefix/bin/rowan"
+  cp "$prefix"/bin/rowan{,-exec}
   ln -s "$(basename "$loader_path")" "$prefix/lib/rowan/rowan"
   tar --owner=0 --group=0 -czf "$output_directory/$prefix-$architecture.tar.gz" "$prefix"
 }

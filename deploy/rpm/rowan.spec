@@ -33,6 +33,7 @@ cp -al "%{rowan_root}/usr" "%{buildroot}"
 %files
 %defattr(-, root, root, -)
 /usr/bin/rowan
+/usr/bin/rowan-exec
 /usr/sbin/mount.rowan
 /usr/lib/rowan
 /usr/lib/systemd/system/*

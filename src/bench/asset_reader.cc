@@ -22,14 +22,15 @@ bool StatPath(const std::string& path, struct stat& attributes) {
 
 }  // namespace
 
-Result<AssetReader> AssetReader::Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor,
+Result<AssetReader> AssetReader::Open(const std::string& directory, Pinning pinning, VersionFloor& release_floor,
                                       DistinctBytes& distinct_bytes) {
   const uint64_t floor = release_floor.Get();
   AssetReader reader;
   std::error_code error;
-  reader.directory_ = is_pinned ? std::filesystem::canonical(directory, error).string() : directory;
+  reader.directory_ =
+      pinning == Pinning::kResolvedOnce ? std::filesystem::canonical(directory, error).string() : directory;
   if (error) return MakeSystemError(error.value(), "resolve " + directory);
-  reader.is_pinned_ = is_pinned;
+  reader.is_pinned_ = pinning != Pinning::kNone;
   reader.release_floor_ = &release_floor;
   reader.distinct_bytes_ = &distinct_bytes;
   ROWAN_ASSIGN_OR_RETURN(reader.manifest_, ReadAssetManifest(reader.directory_));

@@ -12,10 +12,15 @@
 
 namespace rowan {
 
+enum class Pinning : uint8_t {
+  kNone,          // Every call resolves the symlinks in the directory's path.
+  kResolvedOnce,  // Open does.
+  kByJob,         // Every call does, and must reach the same release.
+};
+
 class AssetReader {
  public:
-  // If `is_pinned`, the symlinks in `directory` are resolved once, now; otherwise by every call.
-  static Result<AssetReader> Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor,
+  static Result<AssetReader> Open(const std::string& directory, Pinning pinning, VersionFloor& release_floor,
                                   DistinctBytes& distinct_bytes);
 
   // Probes the search paths in order, and reads the file from the one that has it.

@@ -1,5 +1,6 @@
 #include "bench/cpu_meter.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -22,7 +23,11 @@ CpuUsage ReadLocalUsage() {
   double user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, irq = 0, soft_irq = 0, steal = 0;
   std::ifstream("/proc/stat") >> label >> user >> nice >> system >> idle >> io_wait >> irq >> soft_irq >> steal;
   const double tick_rate = sysconf(_SC_CLK_TCK);
-  return {.benchmark = ReadProcessSeconds(getpid()).value_or(0),
+  rusage jobs{};
+  getrusage(RUSAGE_CHILDREN, &jobs);
+  const double job_seconds =
+      jobs.ru_utime.tv_sec + jobs.ru_stime.tv_sec + (jobs.ru_utime.tv_usec + jobs.ru_stime.tv_usec) * 1e-6;
+  return {.benchmark = ReadProcessSeconds(getpid()).value_or(0) + job_seconds,
           .machine = (user + nice + system + irq + soft_irq) / tick_rate,
           .steal = steal / tick_rate};
 }

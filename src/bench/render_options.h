@@ -37,6 +37,8 @@ struct RenderOptions {
   OutputSharing output_sharing = OutputSharing::kWave;
   // Each call resolves the asset directory's symlinks, instead of each task.
   bool opens_through_current = false;
+  // Unless empty, each task runs under this command, as PinnedJob describes, and its calls go through `current`.
+  std::vector<std::string> exec_command;
   bool keeps_frames = false;
 
   // Processes with one `wave_id` and distinct `part_index` values form one wave. Part 0 replaces the live cache file.

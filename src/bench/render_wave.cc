@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/asset_reader.h"
+#include "bench/pinned_job.h"
 #include "bench/shot_directory.h"
 #include "runtime/descriptor_limit.h"
 
@@ -101,8 +102,9 @@ class RenderWave {
     CallProfile profile;
     CallProfile compositor_profile;
     auto compositor = std::make_unique<JobThread>();
+    const bool is_prepared = options_.exec_command.empty() || failures_.Record(PinnedJob::PrepareThread());
     start_barrier_.arrive_and_wait();
-    for (bool is_cold = true; is_cold || Clock::now() < deadline_; is_cold = false) {
+    for (bool is_cold = true; is_prepared && (is_cold || Clock::now() < deadline_); is_cold = false) {
       const uint64_t frame_number = next_frame_number_++;
       if (frame_number >= options_.max_task_count) break;
       const Result<uint32_t> asset_version = RunTask(worker_index, frame_number, is_cold, random, profile);
@@ -124,8 +126,10 @@ class RenderWave {
   Result<uint32_t> RunTask(size_t worker_index, uint64_t frame_number, bool is_cold, RandomGenerator& random,
                            CallProfile& profile) {
     const Clock::time_point start_time = Clock::now();
+    ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<PinnedJob> job, StartJob(worker_index, profile));
     ROWAN_ASSIGN_OR_RETURN(const uint32_t asset_version,
-                           ReadAssets(worker_index, frame_number, is_cold, random, profile));
+                           ReadAssets(worker_index, frame_number, job.get(),
+                                      is_cold ? std::optional(start_time) : std::nullopt, random, profile));
     std::optional<PhaseTimer> timer(std::in_place, profile, "live_cache");
     const Status cache_status = shots_.CheckLiveCache(worker_index);
 
@@ -136,6 +140,10 @@ class RenderWave {
     for (uint32_t index = 0; index < options_.log_line_count; ++index) {
       ROWAN_RETURN_IF_ERROR(shots_.AppendToLog(worker_index, frame_number, index));
     }
+    if (job) {
+      timer.emplace(profile, "unpin");
+      job.reset();
+    }
     timer.reset();
     RecordLatency(report_.task_latencies, start_time);
     RecordLatency(is_cold ? report_.cold_task_latencies : report_.warm_task_latencies, start_time);
@@ -144,10 +152,18 @@ class RenderWave {
     return cache_status;
   }
 
-  // Returns the asset version.
-  Result<uint32_t> ReadAssets(size_t worker_index, uint64_t frame_number, bool is_cold, RandomGenerator& random,
+  // Returns null if tasks do not run under `release exec`.
+  Result<std::unique_ptr<PinnedJob>> StartJob(size_t worker_index, CallProfile& profile) const {
+    if (options_.exec_command.empty()) return std::unique_ptr<PinnedJob>();
+    const PhaseTimer timer(profile, "pin");
+    return PinnedJob::Start(options_.exec_command,
+                            options_.asset_directories[worker_index % options_.asset_directories.size()]);
+  }
+
+  // Returns the asset version. `cold_start_time` is that of a thread's first task.
+  Result<uint32_t> ReadAssets(size_t worker_index, uint64_t frame_number, const PinnedJob* job,
+                              std::optional<Clock::time_point> cold_start_time, RandomGenerator& random,
                               CallProfile& profile) {
-    const Clock::time_point start_time = Clock::now();
     const size_t host_count = options_.asset_directories.size();
     const size_t host_index = worker_index % host_count;
     const size_t shot_index = (options_.part_index * host_count + host_index) % options_.shot_count;
@@ -160,9 +176,11 @@ class RenderWave {
     };
 
     std::optional<PhaseTimer> timer(std::in_place, profile, "small_files");
-    ROWAN_ASSIGN_OR_RETURN(const AssetReader assets,
-                           AssetReader::Open(options_.asset_directories[host_index], !options_.opens_through_current,
-                                             release_floor_, distinct_bytes_[host_index]));
+    const Pinning pinning = options_.opens_through_current ? Pinning::kNone : Pinning::kResolvedOnce;
+    ROWAN_ASSIGN_OR_RETURN(
+        const AssetReader assets,
+        AssetReader::Open(job ? job->asset_directory() : options_.asset_directories[host_index],
+                          job ? Pinning::kByJob : pinning, release_floor_, distinct_bytes_[host_index]));
     const AssetManifest& manifest = assets.manifest();
     for (size_t index = 0; index < options_.small_file_count; ++index) {
       ROWAN_RETURN_IF_ERROR(assets.LoadSmallFile(draw_asset_index(small_files_, manifest.small_file_count)));
@@ -172,7 +190,7 @@ class RenderWave {
     for (VersionedFileReader& texture : textures) {
       ROWAN_ASSIGN_OR_RETURN(texture, assets.OpenTexture(draw_asset_index(textures_, manifest.texture_count)));
     }
-    if (is_cold) RecordLatency(report_.cold_starts, start_time);
+    if (cold_start_time) RecordLatency(report_.cold_starts, *cold_start_time);
 
     timer.emplace(profile, "textures");
     for (; !textures.empty(); textures.pop_back()) {

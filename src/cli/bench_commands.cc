@@ -1,4 +1,7 @@
 // rowan bench: the workloads and checkers of src/bench.
+#include <absl/strings/str_split.h>
+
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -80,6 +83,8 @@ struct RenderArguments {
     command.AddParameter("--start-at UNIX_SECONDS", render.start_time, "Start together with the other parts");
     command.AddFlag("--through-current", render.opens_through_current,
                     "Resolve the symlinks of --assets in every call, instead of once per task");
+    command.AddParameter("--exec COMMAND", exec_command,
+                         "Pin each task with this command: rowan-exec, or 'rowan release exec'");
     command.AddFlag("--keep-frames", render.keeps_frames, "Do not delete a frame after the compositor has checked it");
     DeclareClusterDirectory(command, render.cluster_directory);
   }
@@ -88,6 +93,7 @@ struct RenderArguments {
   ByteSize frame_size{render.frame_bytes};
   std::vector<ByteSize> write_sizes;
   std::string output_sharing = "wave";
+  std::string exec_command;
 };
 
 Result<OutputSharing> ParseOutputSharing(std::string_view text) {
@@ -103,6 +109,15 @@ Status RunRender(const GlobalOptions& options, const RenderArguments& arguments)
   if (!arguments.write_sizes.empty()) render.write_sizes.clear();
   for (const ByteSize size : arguments.write_sizes) render.write_sizes.push_back(size.bytes);
   ROWAN_ASSIGN_OR_RETURN(render.output_sharing, ParseOutputSharing(arguments.output_sharing));
+  render.exec_command = absl::StrSplit(arguments.exec_command, ' ', absl::SkipEmpty());
+  if (!render.exec_command.empty()) {
+    // A pinned task changes its working directory.
+    std::string& program = render.exec_command.front();
+    if (program.find('/') != std::string::npos) program = std::filesystem::absolute(program);
+    for (auto* directories : {&render.asset_directories, &render.shot_directories, &render.compositor_directories}) {
+      for (std::string& directory : *directories) directory = std::filesystem::absolute(directory);
+    }
+  }
   return PrintReport(options, RunRenderWave(render));
 }
 

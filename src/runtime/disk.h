@@ -27,6 +27,8 @@ class File {
   // Returns fewer than `length` bytes only at the end of the file. A page that a working disk cannot read has zeros,
   // so that the caller's checksums treat it as any other damage.
   virtual Task<Result<Buffer>> Read(uint64_t offset, size_t length) = 0;
+  // As Read, for bytes that will not be read again soon: it bypasses the page cache if the file system can.
+  virtual Task<Result<Buffer>> ReadUncached(uint64_t offset, size_t length) { return Read(offset, length); }
   // With kSynced, this write and all completed ones are durable on success. Returns kNoSpace on a full disk.
   virtual Task<Status> Write(uint64_t offset, BufferList data, Durability durability) = 0;
   // As Write, for whole pages that will not be read soon: it bypasses the page cache if the file system can. No other

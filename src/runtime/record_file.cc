@@ -29,10 +29,10 @@ std::string EncodeRecordFile(std::string bytes) {
   return EncodeHeader(bytes) + bytes;
 }
 
-Task<Status> OverwriteRecordBytes(File& file, std::string bytes) {
+Task<Status> OverwriteRecordBytes(File& file, std::string bytes, Durability durability) {
   const Buffer record = Buffer::Copy(EncodeRecordFile(std::move(bytes)));
   if (file.GetSize() > record.size()) ROWAN_CO_RETURN_IF_ERROR(co_await file.Truncate(record.size()));
-  co_return co_await file.Write(0, record, Durability::kSynced);
+  co_return co_await file.Write(0, record, durability);
 }
 
 Task<Status> OverwriteRecordPage(File& file, std::string_view bytes) {

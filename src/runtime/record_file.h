@@ -14,7 +14,7 @@ std::string EncodeRecordFile(std::string bytes);
 // Durable on success. Calls for one path must not overlap.
 Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes);
 // One write and one flush, but not atomic: after a crash or a failure the file may be corrupt.
-Task<Status> OverwriteRecordBytes(File& file, std::string bytes);
+Task<Status> OverwriteRecordBytes(File& file, std::string bytes, Durability durability = Durability::kSynced);
 // The same for a file of at most one page, in about half the time: the record is padded to a page, which bypasses the
 // page cache. Release 0.4 cannot read it. Requires that the record fits.
 Task<Status> OverwriteRecordPage(File& file, std::string_view bytes);

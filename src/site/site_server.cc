@@ -8,6 +8,7 @@
 #include "rpc/schema/map_verification.h"
 #include "site/cache_group_table.h"
 #include "site/channel_reader.h"
+#include "site/job_trace_store.h"
 #include "site/site_storage.h"
 #include "site/site_worker.h"
 #include "store_client/store_admission.h"
@@ -81,6 +82,17 @@ struct SiteServer::State {
       advice.newest_release = staged->second;
     }
     co_return advice;
+  }
+
+  Task<Result<JobTrace>> HandleTraceJob(const PeerIdentity& peer, TraceJobRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.channel));
+    ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
+    // The channel's name becomes part of a file's, so it must be one that the catalog has accepted.
+    const auto staged = maps->staged_releases().lower_bound({request.channel});
+    if (staged == maps->staged_releases().end() || staged->first.channel != request.channel) {
+      co_return MakeError(ErrorCode::kNotFound, "no release of channel {:?} is staged", request.channel);
+    }
+    co_return job_traces.TraceJob(request);
   }
 
   Task<Result<CacheGroupAssignment>> HandleJoinCacheGroup(const PeerIdentity& peer, JoinCacheGroupRequest request) {
@@ -173,6 +185,7 @@ struct SiteServer::State {
   uint64_t& refusal_count = context.runtime.metrics().GetValue("site_unstaged_refusals_total");
   ChannelReader channels;
   SpareCapacity spare_capacity;
+  JobTraceStore job_traces{context.runtime};
   CacheGroupTable cache_groups{[this](const PeerIdentity& host, const std::string& channel) {
     return !context.rpc_client.peer_directory().IsRevoked(host) && CheckChannelAccess(host, channel).ok();
   }};
@@ -190,6 +203,7 @@ SiteServer::~SiteServer() = default;
 Task<> SiteServer::Drain() {
   TaskGroup drain;
   if (auto& workers = state_->workers) drain.Spawn(workers->Drain());
+  drain.Spawn(state_->job_traces.Flush());
   // The hosts of all workers have their leases from the main loop.
   co_await state_->channels.leases().Close();
   co_await drain.Join();
@@ -197,11 +211,13 @@ Task<> SiteServer::Drain() {
 
 Task<Status> SiteServer::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->storage.Start());
+  co_await state_->job_traces.Load();
   RpcServer& server = state_->context.rpc_server;
   server.Register(state_.get(), &State::HandleReadChannel);
   server.Register(state_.get(), &State::HandleGetRelease);
   server.Register(state_.get(), &State::HandleReportHost);
   server.Register(state_.get(), &State::HandleAdviseReads);
+  server.Register(state_.get(), &State::HandleTraceJob);
   server.Register(state_.get(), &State::HandleJoinCacheGroup);
   server.Register(state_.get(), &State::HandleAreMapsVerified);
   server.Register(state_.get(), &State::HandleSyncLeases);

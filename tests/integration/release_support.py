@@ -33,16 +33,16 @@ class SmallChannel:
         wait_until(lambda: number not in self.list_releases(), f"release {number} is retired", 120)
 
     def mount(self, *options, **arguments):
-        """Without propagation, a job has no mount namespace, like that of any user but root."""
-        client = self.cluster.mount_release("assets", *options, **arguments)
-        if os.geteuid() == 0:
-            subprocess.run(["mount", "--make-private", client.path], check=True)
-        return client
+        return self.cluster.mount_release("assets", *options, **arguments)
 
 
 def start_job(mount_points, script, *options):
-    """Runs `script` with a pin on each of `mount_points`, and waits for its first line, which must be "started"."""
-    prefix = [word for path in mount_points for word in (ROWAN_BINARY, "release", "exec", path, *options, "--")]
+    """Runs `script` with a pin on each of `mount_points`, and waits for its first line, which must be "started".
+
+    The job has no mount namespace, so the mounts themselves must keep its pins.
+    """
+    prefix = [word for path in mount_points
+              for word in (ROWAN_BINARY, "release", "exec", path, "--no-namespace", *options, "--")]
     job = subprocess.Popen([*prefix, "bash", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                            stderr=subprocess.STDOUT, text=True, bufsize=1)
     # Unbuffered, because `communicate` does not return what `readline` has read ahead.

@@ -59,8 +59,8 @@ def test_process_keeps_its_pin_if_its_parent_exits_during_its_first_lookup(chann
     subprocess.run(["gcc", "-o", tmp_path / "reader", Path(__file__).with_name("orphaned_reader.c")], check=True)
     root = channel.mount().path
     # Without the pinned mount namespace, each lookup of `current` reaches the mount.
-    subprocess.run(["mount", "--make-private", root], check=True)
-    command = [ROWAN_BINARY, "release", "exec", root, "--", tmp_path / "reader", root / "current", "12"]
+    command = [ROWAN_BINARY, "release", "exec", root, "--no-namespace", "--", tmp_path / "reader", root / "current",
+               "12"]
     jobs = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for _ in range(3)]
     assert [(job.communicate(timeout=90)[0], job.returncode) for job in jobs] == [("", 0)] * len(jobs)
 

@@ -1,6 +1,9 @@
-"""`release exec` as root, on a host whose mounts propagate: `current` is then a symlink in the job's own namespace."""
+"""`release exec` makes `current` a symlink in the job's own mount namespace, which still follows the host's mounts."""
 
+import contextlib
 import os
+import shlex
+import shutil
 import signal
 import subprocess
 from itertools import takewhile
@@ -9,43 +12,48 @@ import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from mount_support import requires_root, run
+from release_support import SmallChannel
 
 pytestmark = requires_root
 
 END_MARKER = "end-of-output"
+AS_USER = ["setpriv", "--reuid=1000", "--regid=1000", "--clear-groups"]
+AS_RESTRICTED_ROOT = ["setpriv", "--bounding-set=-sys_admin"]
+IN_CONTAINER = ["unshare", "--mount", "--propagation=private"]
 
 
 @pytest.fixture
-def client(create_cluster, fuse):
-    """A release mount below a shared mount. The file `number` of releases 1 and 2 has their number."""
-    cluster = create_cluster("--gateways", 1, "--sites", 1)
-    cluster.run("volume", "create", "assets")
-    source = cluster.mount("assets").path
+def channel(create_cluster, fuse):
+    """The file `version` of releases 1 and 2 has their number."""
+    if subprocess.run([*AS_USER, "unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+        pytest.skip("the jobs need user namespaces")
+    channel = SmallChannel(create_cluster)
     for number in "12":
-        (source / "number").write_text(number + "\n")
-        cluster.run("release", "publish", "assets")
-    run("mount", "--bind", "--make-shared", cluster.root, cluster.root)
-    yield cluster.mount_release("assets")
-    run("umount", "--lazy", cluster.root)
+        channel.publish(number + "\n")
+    root = channel.cluster.root
+    run("mount", "--bind", "--make-private", root, root)
+    # uid 1000 may be unable to reach the build directory.
+    channel.program = shutil.copy(f"{ROWAN_BINARY}-exec", root / "rowan-exec")
+    yield channel
+    run("umount", "--lazy", root)
 
 
-def start_job(client):
-    """Returns a function that runs a command in a shell that is pinned to release 1, and returns its output."""
-    shell = subprocess.Popen([ROWAN_BINARY, "release", "exec", client.path, "--release", "1", "--", "sh"], text=True,
-                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=1)
+@contextlib.contextmanager
+def start_shell(channel, client, *prefix):
+    """Yields a function that runs a command in a shell that is pinned to release 1, and returns its output."""
+    with subprocess.Popen([*prefix, channel.program, client.path, "--release", "1", "--", "sh"], text=True, cwd="/",
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=1) as shell:
+        def run_command(command):
+            shell.stdin.write(f"timeout --signal=KILL 60 {command} || echo failed; echo {END_MARKER}\n")
+            # Waits for the command's exit, so that none of its output is attributed to the next command.
+            return "".join(takewhile(lambda line: line.strip() != END_MARKER, shell.stdout)).strip()
 
-    def run_command(command):
-        shell.stdin.write(f"timeout --signal=KILL 60 {command} || echo failed; echo {END_MARKER}\n")
-        # Waits for the command's exit, so that none of its output is attributed to the next command.
-        return "".join(takewhile(lambda line: line.strip() != END_MARKER, shell.stdout)).strip()
-
-    return run_command
+        yield run_command
 
 
-def test_walk_through_current_sends_no_request(client):
-    run_command = start_job(client)
-    path = client.path / "current/assets/number"
-    assert run_command(f"realpath {path}") == f"{client.path}/releases/1/assets/number"
+def check_walk_sends_no_request(client, run_command):
+    path = client.path / "current/assets/version"
+    assert run_command(f"realpath {path}") == f"{client.path}/releases/1/assets/version"
     assert [run_command(f"cat {path}") for _ in range(2)] == ["1", "1"]
     assert path.read_text() == "2\n"
     os.kill(client.get_pid(), signal.SIGSTOP)
@@ -55,22 +63,75 @@ def test_walk_through_current_sends_no_request(client):
         os.kill(client.get_pid(), signal.SIGCONT)
 
 
-def test_job_continues_on_the_next_mount(client):
-    run_command = start_job(client)
-    command = f"cat {client.path}/current/assets/number"
-    assert run_command(command) == "1"
+def check_job_continues_on_next_mount(client, run_command):
     client.stop()
     assert run_command(f"stat -f -c %T {client.path}/releases 2>/dev/null") == "failed"
-    wait_until(lambda: run_command(f"readlink {client.path}/current") == "failed",
-               "the job has seen the unmount")
+    wait_until(lambda: run_command(f"readlink {client.path}/current") == "failed", "the job has seen the unmount")
     client.start()
-    assert run_command(command) == "1"
+    assert read_after_remount(client, run_command) == "1"
+    assert (client.path / "current/assets/version").read_text() == "2\n"
 
 
-def test_nested_job_gets_its_own_release_or_an_error(client):
-    run_command = start_job(client)
-    template = f"{ROWAN_BINARY} release exec {client.path} {{}} -- cat {client.path}/current/assets/number"
-    unprivileged_template = "setpriv --bounding-set=-sys_admin " + template
-    assert run_command(template.format("--release 2")) == "2"
-    assert run_command(template.format("")) == run_command(unprivileged_template.format("")) == "1"
-    assert "an enclosing job" in run_command(unprivileged_template.format("--release 2"))
+def read_after_remount(client, run_command):
+    wait_until(lambda: run_command(f"test -d {client.path}/releases") == "", "the job has seen the mount")
+    return run_command(f"cat {client.path}/current/assets/version")
+
+
+@pytest.mark.parametrize("propagation, prefix", [
+    ("shared", []), ("private", []), ("shared", AS_USER), ("shared", AS_RESTRICTED_ROOT),
+], ids=["root", "root without propagation", "user", "root without CAP_SYS_ADMIN"])
+def test_job_sends_no_request_nests_and_survives_a_remount(channel, propagation, prefix):
+    run("mount", f"--make-{propagation}", channel.cluster.root)
+    client = channel.mount()
+    with start_shell(channel, client, *prefix) as run_command:
+        check_walk_sends_no_request(client, run_command)
+        capabilities_command = "grep -E ^(Uid|Gid|CapEff) /proc/self/status".split()
+        expected_text = subprocess.check_output([*prefix, *capabilities_command], text=True).strip()
+        assert run_command(shlex.join(capabilities_command)) == expected_text
+        template = f"{channel.program} {client.path} {{}} -- cat {client.path}/current/assets/version"
+        assert [run_command(template.format(option)) for option in ("--release 2", "")] == ["2", "1"]
+        assert "an enclosing job" in run_command(template.format("--release 2 --no-namespace"))
+        with start_shell(channel, client, *prefix, channel.program, client.path, "--") as run_nested_command:
+            check_walk_sends_no_request(client, run_nested_command)
+            check_job_continues_on_next_mount(client, run_command)
+            wait_until(lambda: read_after_remount(client, run_nested_command) == "1", "the nested job reads again")
+
+
+def test_job_follows_other_mounts_without_propagation(channel):
+    directory = channel.cluster.root / "scratch"
+    directory.mkdir()
+    with start_shell(channel, channel.mount()) as run_command:
+        for text in ("first", "second"):
+            assert run_command(f"ls {directory}") == ""
+            run("mount", "-t", "tmpfs", "scratch", directory)
+            (directory / text).touch()
+            wait_until(lambda: run_command(f"ls {directory}") == text, "the job has seen the mount")
+            run("umount", directory)
+            wait_until(lambda: run_command(f"ls {directory}") == "", "the job has seen the unmount")
+
+
+def test_user_without_propagation_has_a_namespace_only_in_a_container(channel):
+    """The user's namespace could not follow a remount, which a container does not see in any case."""
+    client = channel.mount()
+    with start_shell(channel, client, *IN_CONTAINER, *AS_USER) as run_command:
+        check_walk_sends_no_request(client, run_command)
+    with start_shell(channel, client, *AS_USER) as run_command:
+        assert run_command(f"cat {client.path}/current/assets/version") == "1"
+        check_job_continues_on_next_mount(client, run_command)
+
+
+def test_job_without_user_namespaces_stays_pinned(channel):
+    run("mount", "--make-shared", channel.cluster.root)
+    client = channel.mount()
+    script = 'echo 0 > /proc/sys/user/max_user_namespaces && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "sh", "-c", script, "sh", *AS_RESTRICTED_ROOT]
+    with start_shell(channel, client, *prefix) as run_command:
+        assert run_command(f"stat -f -c %T {client.path}") != "tmpfs"
+        assert run_command(f"cat {client.path}/current/assets/version") == "1"
+
+
+def test_exec_program_names_a_bad_argument():
+    for arguments, message in [(["/mnt"], "COMMAND are required"), (["/mnt", "--release", "x", "--", "true"], '"x"'),
+                               (["/mnt", "render", "--fast"], '"render"'), (["/mnt", "--job=", "--", "true"], "--job")]:
+        result = subprocess.run([f"{ROWAN_BINARY}-exec", *arguments], capture_output=True, text=True, timeout=60)
+        assert result.returncode != 0 and message in result.stderr

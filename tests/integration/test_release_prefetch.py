@@ -2,6 +2,7 @@
 
 import os
 import random
+import sys
 import time
 
 import pytest
@@ -124,6 +125,41 @@ def test_new_host_gets_what_a_similar_host_has_read(show):
     host = wait_until(start_advised_host, "the site advises a new host")
     assert count_received_bytes(host) < 4 * MIB
     assert show.check_without_sites(host.path / "releases/1/assets", *shots["a"])
+
+
+def test_new_host_replays_the_pages_of_its_job_after_a_release_and_a_restart(show):
+    offsets = range(0, 16 * MIB, MIB + 12 * KIB)
+    script = "import os, sys; file = os.open(sys.argv[1], 0); [os.pread(file, 9000, int(x)) for x in sys.argv[2:]]"
+
+    def run_task(host, job, *command):
+        show.cluster.run("release", "exec", host.path, "--job", job, "--", *command)
+
+    for name in ("set/wood.tx", "set/stone.tx"):
+        show.write(name, 16 * MIB)
+    host = show.publish_and_mount()
+    for job, name in (("shot 1", "wood.tx"), ("shot 2", "stone.tx")):
+        run_task(host, job, sys.executable, "-c", script, host.path / "current/assets/set" / name, *offsets)
+
+    def start_replaying_host(job="shot 1"):
+        host = show.mount()
+        run_task(host, job, "true")
+        wait_for_bytes(host, 0)
+        return count_received_bytes(host) > len(offsets) * 9000 and host
+
+    # The first host reports its reads in the background.
+    wait_until(start_replaying_host, "the site has the job's trace")
+    (show.source / "set").rename(show.source / "old")
+    show.write("set/wood.tx", 16 * MIB)
+    show.cluster.run("release", "publish", "assets")
+    show.cluster.stop_node("site-0")
+    show.cluster.start()
+    assert not start_replaying_host("shot 3")
+    host = start_replaying_host()
+    assert host and count_received_bytes(host) < len(offsets) * 20 * KIB
+    with (host.path / "current/assets/set/wood.tx").open("rb", buffering=0) as texture:
+        show.cluster.kill_nodes("site-0")
+        for offset in offsets:
+            assert os.pread(texture.fileno(), 9000, offset) == show.contents["set/wood.tx"][offset:offset + 9000]
 
 
 def test_host_fetches_new_versions_before_activation_and_shows_none(create_cluster, fuse):

@@ -151,7 +151,7 @@ def main() -> None:
         cluster.run("import", inputs, "assets", timeout=COMMAND_TIMEOUT)
         cluster.run("release", "publish", "assets", timeout=COMMAND_TIMEOUT)
         for task, frame, variant in itertools.product(arguments.only, range(1, 1 + arguments.runs),
-                                                      arguments.variant or ["", "--no-prefetch"]):
+                                                      arguments.variant or ["", "--job", "--no-prefetch"]):
             samples[task, variant].append(measure_task(cluster, namespace, task, variant, frame))
     print_row(["Task", "Variant", *COLUMNS])
     print("|---" * (2 + len(COLUMNS)) + "|")

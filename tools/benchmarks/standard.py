@@ -69,6 +69,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="multiplies the sizes of the file and block workloads (default: 1)")
     parser.add_argument("--mount-options", type=str.split, default=[], metavar="OPTIONS",
                         help="more options for `rowan mount`")
+    parser.add_argument("--recommended", action="store_true",
+                        help="Rowan's wave uses --write-back, and pins each task with rowan-exec")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the complete reports to FILE")
     return parser.parse_args()
 
@@ -130,11 +132,13 @@ def measure_rowan_render_wave(system: str, arguments: argparse.Namespace) -> Rep
         cluster.run("release", "publish", "assets")
         write_assets(workstation, 2, arguments)
         gateways, sites = cluster.list_nodes("gateway"), cluster.list_nodes("site")
+        mount_options = [*arguments.mount_options, *(["--write-back"] if arguments.recommended else [])]
+        exec_options = ["--exec", f"{ROWAN_BINARY}-exec"] if arguments.recommended else []
         hosts = [(cluster.mount_release("assets", "--site", sites[index % len(sites)]).path / "current/assets",
-                  cluster.mount("shots", "--gateway", gateways[index % len(gateways)], *arguments.mount_options).path)
+                  cluster.mount("shots", "--gateway", gateways[index % len(gateways)], *mount_options).path)
                  for index in range(HOST_COUNT)]
         return run_wave(system, arguments, hosts, lambda: cluster.run("release", "publish", "assets"),
-                        "--cluster-directory", cluster.directory)
+                        "--cluster-directory", cluster.directory, *exec_options)
 
 
 def measure_peer_render_wave(system: str, arguments: argparse.Namespace) -> Report:

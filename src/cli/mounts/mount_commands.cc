@@ -265,22 +265,26 @@ Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments
 }
 
 struct ExecArguments {
-  std::string mount_point;
+  ExecOptions exec;
   std::optional<uint64_t> release_number;
-  std::vector<std::string> command_words;
+  bool avoids_namespace = false;
 
   void Declare(Command& command) {
-    command.AddParameter("MOUNT_POINT", mount_point, "A release mount");
-    command.AddProgramParameter("COMMAND", command_words, "After --: the program and its arguments");
+    command.AddParameter("MOUNT_POINT", exec.mount_point, "A release mount");
+    command.AddProgramParameter("COMMAND", exec.command, "After --: the program and its arguments");
     command.AddParameter("--release NUMBER", release_number, "The release to pin (default: the current one)");
+    command.AddParameter("--job NAME", exec.job, "Prefetch what earlier tasks with this name have read on other hosts");
+    command.AddFlag("--no-namespace", avoids_namespace,
+                    "Stay in the caller's namespaces, as sudo needs; each path through `current` is then a request");
   }
 };
 
 Status RunExec(const GlobalOptions& /*options*/, const ExecArguments& arguments) {
-  std::optional<ReleaseNumber> release;
-  if (arguments.release_number) release = ReleaseNumber(*arguments.release_number);
-  ROWAN_ASSIGN_OR_RETURN(const int exit_status,
-                         RunPinnedCommand(MakeAbsolutePath(arguments.mount_point), release, arguments.command_words));
+  ExecOptions exec = arguments.exec;
+  exec.mount_point = MakeAbsolutePath(exec.mount_point);
+  if (arguments.release_number) exec.release = ReleaseNumber(*arguments.release_number);
+  exec.uses_namespace = !arguments.avoids_namespace;
+  ROWAN_ASSIGN_OR_RETURN(const int exit_status, RunPinnedCommand(exec));
   std::exit(exit_status);
 }
 

@@ -19,6 +19,11 @@ namespace {
 // The pause after a search, as a multiple of its CPU time.
 constexpr int kPauseFactor = 500;
 constexpr Duration kMaxPause = 30s;
+// A search waits until the mount has had no read for the first duration, but at most for the second.
+constexpr Duration kQuietDuration = 3s;
+constexpr Duration kMaxPostponement = 2min;
+// A program can open an idle release again without a request.
+constexpr Duration kIdleSearchInterval = 10min;
 
 // The device of `path` as /proc/PID/maps shows it, without a request to any file system. Empty on an error.
 std::string FormatDevice(const std::string& path) {
@@ -88,15 +93,10 @@ void AddMountedReleases(pid_t process_id, dev_t device, std::set<ReleaseNumber>&
 }
 
 // A process sees only the mounts below its root. Another user's namespace may be unknown, while its mounts are public.
-std::set<ReleaseNumber> FindMountedReleases(dev_t device) {
-  std::set<ReleaseNumber> releases;
-  std::set<std::string> visited_roots;
-  for (const pid_t process_id : ListNumericEntries("/proc")) {
-    const std::string root =
-        ReadLink(fmt::format("/proc/{}/ns/mnt", process_id)) + ReadLink(fmt::format("/proc/{}/root", process_id));
-    if (root.empty() || visited_roots.insert(root).second) AddMountedReleases(process_id, device, releases);
-  }
-  return releases;
+bool HasUnvisitedRoot(pid_t process_id, std::set<std::string>& visited_roots) {
+  const std::string root =
+      ReadLink(fmt::format("/proc/{}/ns/mnt", process_id)) + ReadLink(fmt::format("/proc/{}/root", process_id));
+  return root.empty() || visited_roots.insert(root).second;
 }
 
 // The inode number of the target of `link`, if that is on `device`. It makes no request to the file system.
@@ -112,8 +112,10 @@ std::set<ReleaseNumber> FindAttachedReleases(const std::string& mount_point,
                                              const std::map<uint64_t, ReleaseNumber>& releases_by_inode) {
   const std::optional<dev_t> device = FindDeviceNumber(mount_point);
   if (!device) return {};
-  std::set<ReleaseNumber> releases = FindMountedReleases(*device);
+  std::set<ReleaseNumber> releases;
+  std::set<std::string> visited_roots;
   for (const pid_t process_id : ListNumericEntries("/proc")) {
+    if (HasUnvisitedRoot(process_id, visited_roots)) AddMountedReleases(process_id, *device, releases);
     const std::string root_link = fmt::format("/proc/{}/root", process_id);
     const std::vector<ReleaseNumber> root_numbers = ParseReleaseNumbers(ReadLink(root_link));
     if (!root_numbers.empty() && FindDeviceNumber(root_link) == device) {
@@ -134,30 +136,34 @@ std::set<ReleaseNumber> FindAttachedReleases(const std::string& mount_point,
 }
 
 struct SearchResult {
-  std::optional<std::set<ReleaseNumber>> open_releases;  // Absent if the mount's device is unknown.
+  std::optional<std::map<ReleaseNumber, pid_t>> users;  // Absent if the mount's device is unknown.
   Duration cpu_time{};
 };
 
-SearchResult FindOpenReleases(const std::string& mount_point) {
+// Searches all processes if `process_ids` is empty.
+SearchResult FindUsers(const std::string& mount_point, std::vector<pid_t> process_ids) {
   const Duration start_time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   const std::string device = FormatDevice(mount_point);
   const std::optional<dev_t> device_number = FindDeviceNumber(mount_point);
   if (device.empty() || !device_number) return {};
-  std::set<ReleaseNumber> releases = FindMountedReleases(*device_number);
-  for (const pid_t process_id : ListNumericEntries("/proc")) {
+  if (process_ids.empty()) process_ids = ListNumericEntries("/proc");
+  std::map<ReleaseNumber, pid_t> users;
+  std::set<std::string> visited_roots;
+  for (const pid_t process_id : process_ids) {
+    std::set<ReleaseNumber> releases;
+    if (HasUnvisitedRoot(process_id, visited_roots)) AddMountedReleases(process_id, *device_number, releases);
     if (process_id != getpid()) AddOpenReleases(process_id, device, releases);
+    for (const ReleaseNumber number : releases) users.emplace(number, process_id);
   }
-  return {std::move(releases), ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_time};
+  return {std::move(users), ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_time};
 }
 
 }  // namespace
 
 std::vector<ReleaseNumber> OpenReleaseFinder::SelectIdleReleases(std::vector<ReleaseNumber> releases) {
-  if (!releases.empty() && runtime_.Now() >= next_search_time_) {
-    next_search_time_ = TimePoint::max();
-    tasks_.Spawn(SearchProcesses(releases));
-  }
   std::erase_if(idle_releases_, [&](ReleaseNumber number) { return std::ranges::count(releases, number) == 0; });
+  if (releases.empty()) max_search_time_.reset();
+  if (!releases.empty() && tasks_.size() == 0) tasks_.Spawn(UpdateIdleReleases(std::move(releases)));
   return {idle_releases_.begin(), idle_releases_.end()};
 }
 
@@ -166,13 +172,33 @@ Task<std::set<ReleaseNumber>> OpenReleaseFinder::ListAttachedReleases(
   return CallOnWorker(runtime_, std::bind_front(FindAttachedReleases, mount_point_, std::move(releases_by_inode)));
 }
 
-Task<> OpenReleaseFinder::SearchProcesses(std::vector<ReleaseNumber> releases) {
-  const SearchResult result = co_await CallOnWorker(runtime_, std::bind_front(FindOpenReleases, mount_point_));
+Task<> OpenReleaseFinder::UpdateIdleReleases(std::vector<ReleaseNumber> releases) {
+  std::vector<pid_t> user_ids;
+  for (const auto& [number, process_id] : std::exchange(users_, {})) {
+    if (std::ranges::count(releases, number) > 0) user_ids.push_back(process_id);
+  }
+  if (!user_ids.empty()) {
+    users_ =
+        (co_await CallOnWorker(runtime_, std::bind_front(FindUsers, mount_point_, user_ids))).users.value_or(users_);
+  }
+  const TimePoint now = runtime_.Now();
+  const auto is_known = [&](ReleaseNumber number) {
+    return users_.contains(number) ||
+           (idle_releases_.contains(number) && now < last_search_time_ + kIdleSearchInterval);
+  };
+  if (std::ranges::all_of(releases, is_known) || now < min_search_time_) co_return;
+  if (!max_search_time_) max_search_time_ = now + kMaxPostponement;
+  if (now < *max_search_time_ && now < last_read_time_ + kQuietDuration) co_return;
+
+  SearchResult result = co_await CallOnWorker(runtime_, std::bind_front(FindUsers, mount_point_, std::vector<pid_t>()));
   idle_releases_.clear();
   for (const ReleaseNumber number : releases) {
-    if (result.open_releases && !result.open_releases->contains(number)) idle_releases_.insert(number);
+    if (result.users && !result.users->contains(number)) idle_releases_.insert(number);
   }
-  next_search_time_ = runtime_.Now() + std::min(kPauseFactor * result.cpu_time, kMaxPause);
+  if (result.users) users_ = *std::move(result.users);
+  last_search_time_ = runtime_.Now();
+  min_search_time_ = last_search_time_ + std::min(kPauseFactor * result.cpu_time, kMaxPause);
+  max_search_time_.reset();
 }
 
 }  // namespace rowan

@@ -52,7 +52,9 @@ bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "
 ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory, std::string channel_key)
     : channel_key_(std::move(channel_key)),
       known_threads_(LimitBindingCount(kMaxKnownThreadCount)),
-      file_(runtime, kStatePath, {memory, RecordKind::kPins}) {}
+      file_(runtime, kStatePath, {memory, RecordKind::kPins}) {
+  file_.SetDurability(Durability::kBuffered);  // No job outlives a crash of the host.
+}
 
 Task<> ProcessPins::Load() {
   const auto saved_pins = co_await file_.LoadOrDefault<std::vector<SavedPin>>();
@@ -93,31 +95,58 @@ Task<> ProcessPins::SavePins() {
   co_await file_.SaveBestEffort(saved_pins);
 }
 
-std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
-  if (!has_pins_) return ReleaseNumber();
+bool ProcessPins::SetJobName(pid_t root_id, std::string name) {
+  const auto pin = pins_.find(root_id);
+  if (pin == pins_.end() || !pin->second.IsAlive()) return false;
+  pin->second.job_name = std::move(name);
+  has_job_names_ = true;
+  return true;
+}
+
+std::string ProcessPins::FindJobName(pid_t thread_id) {
+  const std::shared_ptr<const Binding> binding = has_job_names_ ? FindBinding(thread_id) : nullptr;
+  return binding ? binding->job_name : "";
+}
+
+auto ProcessPins::FindKnownBinding(pid_t thread_id) -> std::shared_ptr<const Binding> {
   std::unique_lock lock(mutex_);
   const auto* found = known_threads_.Find(thread_id);
   const std::shared_ptr<const Binding> known = found != nullptr ? *found : nullptr;
   lock.unlock();
-  return known && known->IsAlive() ? std::optional(known->release) : std::nullopt;
+  return known && known->IsAlive() ? known : nullptr;
+}
+
+std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
+  if (!has_pins_) return ReleaseNumber();
+  const std::shared_ptr<const Binding> known = FindKnownBinding(thread_id);
+  return known ? std::optional(known->release) : std::nullopt;
+}
+
+auto ProcessPins::FindBinding(pid_t thread_id) -> std::shared_ptr<const Binding> {
+  if (std::shared_ptr<const Binding> known = FindKnownBinding(thread_id)) return known;
+  Binding binding{OpenProcessDirectory(thread_id)};
+  const std::optional<const Binding*> pin = SearchAncestors(thread_id);
+  // The error may be transient, as EMFILE is, so this answer is not cached.
+  if (!pin) return nullptr;
+  if (*pin != nullptr) {
+    binding.release = (*pin)->release;
+    binding.job_name = (*pin)->job_name;
+  }
+  const auto shared_binding = std::make_shared<const Binding>(std::move(binding));
+  const std::lock_guard lock(mutex_);
+  return known_threads_.Insert(thread_id, shared_binding);
 }
 
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {
-  if (const std::optional<ReleaseNumber> release = FindKnownRelease(thread_id)) return *release;
-  FileDescriptor directory = OpenProcessDirectory(thread_id);
-  const std::optional<ReleaseNumber> release = SearchAncestors(thread_id);
-  // The error may be transient, as EMFILE is, so this answer is not cached.
-  if (!release) return {};
-  const auto binding = std::make_shared<const Binding>(Binding{std::move(directory), *release});
-  const std::lock_guard lock(mutex_);
-  return known_threads_.Insert(thread_id, binding)->release;
+  const std::shared_ptr<const Binding> binding = has_pins_ ? FindBinding(thread_id) : nullptr;
+  return binding ? binding->release : ReleaseNumber();
 }
 
-std::optional<ReleaseNumber> ProcessPins::SearchAncestors(pid_t thread_id) const {
+auto ProcessPins::SearchAncestors(pid_t thread_id) const -> std::optional<const Binding*> {
   pid_t id = thread_id;
   pid_t missing_id = 0;
   for (int step = 0; step < kMaxSearchStepCount && id != 0; ++step) {
-    if (const auto pin = pins_.find(id); pin != pins_.end() && pin->second.IsAlive()) return pin->second.release;
+    if (const auto pin = pins_.find(id); pin != pins_.end() && pin->second.IsAlive()) return &pin->second;
     const std::optional<ProcessStatus> status = ReadProcessStatus(id);
     // A process that is reaped during the read has the parent 0, so only a second walk shows that one is the top.
     if (status && (status->parent_id != 0 || id == 1 || id == missing_id)) {
@@ -128,12 +157,13 @@ std::optional<ReleaseNumber> ProcessPins::SearchAncestors(pid_t thread_id) const
       return std::nullopt;  // It may be hidden, as another user's process can be.
     }
   }
-  return ReleaseNumber();
+  return nullptr;
 }
 
 std::vector<ReleaseNumber> ProcessPins::ListPinnedReleases() {
   std::erase_if(pins_, [](const auto& pin) { return !pin.second.IsAlive(); });
   if (pins_.empty() && has_pins_.exchange(false)) {
+    has_job_names_ = false;
     const std::lock_guard lock(mutex_);
     known_threads_.Clear();
   }

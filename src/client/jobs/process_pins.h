@@ -3,7 +3,6 @@
 // a job may outlive the mount and continue on its successor.
 #pragma once
 
-#include <sys/ioctl.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -21,10 +20,6 @@
 
 namespace rowan {
 
-// On the directory releases/N: pins that release for the calling process and its descendants, and returns the mount's
-// job tag.
-inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
-
 class ProcessPins {
  public:
   // `channel_key` names the cluster and the channel, without which a release number identifies nothing.
@@ -33,6 +28,10 @@ class ProcessPins {
   // Restores the saved pins of this channel whose roots are still running.
   Task<> Load();
   Task<Status> AddPin(pid_t root_id, ReleaseNumber release);
+  // Names the job of the pin of `root_id`. Returns false if there is none. The name is not saved.
+  bool SetJobName(pid_t root_id, std::string name);
+  // That of the nearest pinned ancestor, or an empty string.
+  std::string FindJobName(pid_t thread_id);
   // The release of the nearest pinned ancestor, or ReleaseNumber().
   ReleaseNumber FindPinnedRelease(pid_t thread_id);
   // The same for any thread. Empty if only FindPinnedRelease can tell.
@@ -47,18 +46,23 @@ class ProcessPins {
     FileDescriptor directory;
     ReleaseNumber release;
     std::string identity;  // Of a root.
+    std::string job_name;
 
     bool IsAlive() const;
   };
 
-  // Empty if an ancestor cannot be read.
-  std::optional<ReleaseNumber> SearchAncestors(pid_t thread_id) const;
+  std::shared_ptr<const Binding> FindKnownBinding(pid_t thread_id);
+  // Null if an ancestor cannot be read.
+  std::shared_ptr<const Binding> FindBinding(pid_t thread_id);
+  // The nearest pin, null if there is none, and empty if an ancestor cannot be read.
+  std::optional<const Binding*> SearchAncestors(pid_t thread_id) const;
   Task<> SavePins();
 
   const std::string channel_key_;
   std::map<pid_t, Binding> pins_;
   std::atomic<bool> has_pins_ = false;
   std::atomic<bool> has_had_pins_ = false;
+  bool has_job_names_ = false;
   SpinMutex mutex_;  // Guards `known_threads_`.
   LruCache<pid_t, std::shared_ptr<const Binding>> known_threads_;
   StateFile file_;

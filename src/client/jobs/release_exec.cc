@@ -7,8 +7,9 @@
 
 #include "client/jobs/job_supervisor.h"
 #include "client/jobs/job_tag.h"
+#include "client/jobs/mount_table.h"
+#include "client/jobs/pin_ioctls.h"
 #include "client/jobs/pinned_namespace.h"
-#include "client/jobs/process_pins.h"
 #include "runtime/process_status.h"
 
 namespace rowan {
@@ -37,38 +38,62 @@ Status PinDescendants(const FileDescriptor& release_directory, const std::string
   return AddJobTag(job_tag);
 }
 
-Result<std::optional<PinnedNamespace>> EnterNamespace(const FileDescriptor& release_directory,
-                                                      const std::string& mount_point) {
+// A mount that was made in another namespace, as that of a container's host, is replaced only there.
+bool IsMountedInThisNamespace(const FileDescriptor& release_directory) {
+  const uint64_t namespace_id = FindMountNamespaceId();
+  return namespace_id == 0 || ioctl(release_directory.get(), kCompareNamespaceIoctl, &namespace_id) != 0;
+}
+
+// Returns null if the process stays in its namespace.
+Result<std::shared_ptr<PinnedNamespace>> EnterNamespace(const FileDescriptor& release_directory,
+                                                        const ExecOptions& options) {
   // While the mount invalidates a retiring release, " (deleted)" follows the number.
   const std::string name =
       std::filesystem::path(ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get()))).filename();
   const std::string link_target = "releases/" + name.substr(0, name.find(' '));
-  std::optional<PinnedNamespace> entered = PinnedNamespace::TryEnter(mount_point, link_target);
-  const std::string actual_target = ReadLink(mount_point + "/current");
+  const std::string link_path = options.mount_point + "/current";
+  const bool is_covered = FindDeviceNumber(options.mount_point) != FindDeviceNumber(options.mount_point + "/releases");
+  std::shared_ptr<PinnedNamespace> entered;
+  if (options.uses_namespace && !(is_covered && ReadLink(link_path) == link_target)) {
+    entered = PinnedNamespace::TryEnter(options.mount_point, link_target,
+                                        [&] { return IsMountedInThisNamespace(release_directory); });
+  }
+  const std::string actual_target = ReadLink(link_path);
   if (actual_target == link_target) return entered;
   return MakeError(ErrorCode::kNotPermitted,
-                   "cannot pin {:?} without CAP_SYS_ADMIN: an enclosing job has fixed `current` to {:?}", link_target,
-                   actual_target);
+                   "cannot pin {:?} without a mount namespace: an enclosing job has fixed `current` to {:?}",
+                   link_target, actual_target);
+}
+
+// The name only selects prefetches, so the job also runs on a mount that does not know the call.
+void NameJob(const FileDescriptor& release_directory, const std::string& name) {
+  JobNameBuffer buffer{};
+  name.copy(buffer.data(), buffer.size() - 1);
+  ioctl(release_directory.get(), kNameJobIoctl, buffer.data());
 }
 
 }  // namespace
 
 // A descendant that outlived its pin would continue on another release. So both of RunJob's processes hold the pin. If
 // both die at once, the mount refuses `current` to whoever has the job tag.
-Result<int> RunPinnedCommand(const std::string& mount_point, std::optional<ReleaseNumber> release,
-                             const std::vector<std::string>& command) {
-  ROWAN_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenRelease(mount_point, release));
-  ROWAN_RETURN_IF_ERROR(PinDescendants(directory, mount_point));
-  std::optional<PinnedNamespace> pinned_namespace;
+Result<int> RunPinnedCommand(const ExecOptions& options) {
+  if (options.job && (options.job->empty() || options.job->size() >= sizeof(JobNameBuffer))) {
+    return MakeError(ErrorCode::kInvalidArgument, "--job {:?} has {} bytes; expected 1 to {}", *options.job,
+                     options.job->size(), sizeof(JobNameBuffer) - 1);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenRelease(options.mount_point, options.release));
+  ROWAN_RETURN_IF_ERROR(PinDescendants(directory, options.mount_point));
+  std::shared_ptr<PinnedNamespace> pinned_namespace;
   const auto prepare = [&]() -> Status {
-    ROWAN_RETURN_IF_ERROR(PinDescendants(directory, mount_point));
-    ROWAN_ASSIGN_OR_RETURN(pinned_namespace, EnterNamespace(directory, mount_point));
+    ROWAN_RETURN_IF_ERROR(PinDescendants(directory, options.mount_point));
+    if (options.job) NameJob(directory, *options.job);
+    ROWAN_ASSIGN_OR_RETURN(pinned_namespace, EnterNamespace(directory, options));
     return {};
   };
-  const auto follow_unmount = [&] {
-    if (pinned_namespace) pinned_namespace->FollowUnmount();
+  const auto follow_host = [&] {
+    if (pinned_namespace) PinnedNamespace::FollowHost(pinned_namespace);
   };
-  return RunJob({command, prepare, follow_unmount});
+  return RunJob({options.command, prepare, follow_host});
 }
 
 }  // namespace rowan

@@ -10,9 +10,16 @@
 
 namespace rowan {
 
-// Pins `release`, or the current one, and runs `command` as RunJob does. It needs no privileges, configuration or
-// runtime.
-Result<int> RunPinnedCommand(const std::string& mount_point, std::optional<ReleaseNumber> release,
-                             const std::vector<std::string>& command);
+struct ExecOptions {
+  std::string mount_point;               // An absolute path.
+  std::optional<ReleaseNumber> release;  // The default is the current one.
+  // The name under which sites keep what the job's tasks read.
+  std::optional<std::string> job;
+  bool uses_namespace = true;
+  std::vector<std::string> command;
+};
+
+// Pins the release, and runs the command as RunJob does. It needs no privileges, configuration or runtime.
+Result<int> RunPinnedCommand(const ExecOptions& options);
 
 }  // namespace rowan

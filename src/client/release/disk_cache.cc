@@ -147,7 +147,7 @@ Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange ra
   const std::vector<EntrySlice> slices = FindEntries(content, range);
   if (slices.empty()) co_return std::nullopt;
   std::vector<Task<std::optional<Buffer>>> reads;
-  for (const EntrySlice& slice : slices) reads.push_back(ReadEntry(slice.key, slice.location));
+  for (const EntrySlice& slice : slices) reads.push_back(ReadEntry(slice));
   const std::vector<std::optional<Buffer>> parts = co_await RunAll(std::move(reads));
   BufferList data;
   for (size_t index = 0; index < parts.size(); ++index) {
@@ -158,7 +158,11 @@ Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange ra
   co_return data;
 }
 
-Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location) {
+Task<std::optional<Buffer>> DiskCache::ReadEntry(EntrySlice slice) {
+  const auto& [key, location, range] = slice;
+  if (const Buffer* data = partly_read_entries_.Find(key); data != nullptr && data->size() >= location.length) {
+    co_return *data;
+  }
   const auto unwritten = unwritten_data_.find(key);
   if (unwritten != unwritten_data_.end() && unwritten->second.size() >= location.length) {
     co_return unwritten->second.Flatten();
@@ -168,7 +172,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
   const bool is_next_to_evict = segment == segments_.begin() && segments_.size() >= kSegmentCount / 2;
   const std::shared_ptr<File> file = segment->second.data;
   const Result<Buffer> data =
-      co_await RunWithTimeout(runtime_, kReadTimeout, file->Read(location.position, location.length));
+      co_await RunWithTimeout(runtime_, kReadTimeout, file->ReadUncached(location.position, location.length));
   if (data.code() == ErrorCode::kOutcomeUnknown) {
     read_resume_time_ = write_resume_time_ = runtime_.Now() + kErrorDelay;
     co_return std::nullopt;
@@ -178,6 +182,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
     entries_.erase(key);
     co_return std::nullopt;
   }
+  if (range.length < location.length) partly_read_entries_.Insert(key, *data, GetEntryCost(location.length));
   if (is_next_to_evict) Insert(key.first, key.second, *data);
   co_return *data;
 }
@@ -218,7 +223,7 @@ Task<> DiskCache::RunWriter() {
   is_flushing_ = false;
 }
 
-// The write bypasses the page cache, which already has these bytes as pages of the mount.
+// Writes and reads bypass the page cache, which already has these bytes as pages of the mount.
 Task<Status> DiskCache::WriteBatch() {
   const auto has_capacity = [&](uint64_t batch_cost) {
     return segments_.rbegin()->second.cost + batch_cost + GetEntryCost(queue_.front().data.size()) <= segment_bytes_;

@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/lru_cache.h"
 #include "client/release/page_mask.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/disk.h"
@@ -106,7 +107,7 @@ class DiskCache {
   uint64_t ComputeEntryChecksum(const EntryKey& key, std::string_view data) const;
   // The slices that make up `range`, or none if a part is missing.
   std::vector<EntrySlice> FindEntries(const ContentKey& content, ByteRange range) const;
-  Task<std::optional<Buffer>> ReadEntry(EntryKey key, Location location);
+  Task<std::optional<Buffer>> ReadEntry(EntrySlice slice);
   void AddEntry(const IndexRecord& record);
 
   Task<> RunWriter();
@@ -120,6 +121,9 @@ class DiskCache {
   uint64_t segment_bytes_ = 0;
   std::map<uint64_t, Segment> segments_;
   absl::btree_map<EntryKey, Location> entries_;
+
+  // Entries of which a read has taken only a part. Reads bypass the page cache, and the next part is likely to follow.
+  LruCache<EntryKey, Buffer> partly_read_entries_{8 * kMiB};
 
   // Of the last segment, while entries may be appended to it.
   std::unique_ptr<File> index_file_;

@@ -20,7 +20,6 @@ constexpr uint64_t kMissCreditPercent = 5;
 constexpr uint64_t kMaxResidentBytes = 256 * kMiB;
 constexpr Duration kResidenceTime = 20s;
 constexpr size_t kMaxKnownBlockCount = 32 * 1024;
-constexpr size_t kMaxQueuedRangeCount = 16 * 1024;
 // A read of any of its pages waits for the whole batch.
 constexpr uint64_t kBatchBytes = 128 * kKiB;
 // Reads that miss share the host's link with this many prefetched bytes.

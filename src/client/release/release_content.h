@@ -48,6 +48,7 @@ class ReleaseContent {
  public:
   // What a host may waste before its reads have shown that guesses succeed (journal/cold-hosts.md).
   static constexpr uint64_t kInitialCreditBytes = 12 * kMiB;
+  static constexpr size_t kMaxQueuedRangeCount = 16 * 1024;  // Of each PrefetchKind.
 
   ReleaseContent(ServerPool& sites, DiskCache& disk_cache);
 

@@ -98,7 +98,7 @@ Task<Status> StateFile::TryWriteCopy(size_t copy_index, const std::string& bytes
     if (closer_.size() == 0) closer_.Spawn(CloseFilesAfterDelay());
   }
   ROWAN_CO_RETURN_IF_ERROR(
-      co_await (is_padded_ ? OverwriteRecordPage(*file, bytes) : OverwriteRecordBytes(*file, bytes)));
+      co_await (is_padded_ ? OverwriteRecordPage(*file, bytes) : OverwriteRecordBytes(*file, bytes, durability_)));
   if (closer_.size() > 0) files_[copy_index] = std::move(file);
   co_return {};
 }

@@ -63,6 +63,9 @@ class StateFile {
   // Whether later writes use OverwriteRecordPage, which makes them faster but unreadable for release 0.4.
   void SetPadded(bool is_padded) { is_padded_ = is_padded; }
 
+  // kBuffered is for a value that need not outlast a crash of the host, after which both copies may be damaged.
+  void SetDurability(Durability durability) { durability_ = durability; }
+
   // These two are for a value that no promise depends on after a reboot. They take a bounded time, and never fail.
   template <typename T>
   Task<T> LoadOrDefault() {
@@ -99,6 +102,7 @@ class StateFile {
   uint64_t required_both_copies_sequence_ = 0;
   size_t next_copy_index_ = 0;
   bool is_padded_ = false;
+  Durability durability_ = Durability::kSynced;
   std::array<std::shared_ptr<File>, 2> files_;  // By copy index; null while closed.
   // The first attempt's start and the last attempt's error, of the copy that is being written.
   TimePoint write_start_time_;

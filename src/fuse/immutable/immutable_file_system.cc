@@ -176,15 +176,16 @@ const ImmutableFileSystem::Node* ImmutableFileSystem::FindNode(fuse_ino_t node) 
 }
 
 fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
-                                                const std::shared_ptr<ViewReader>& reader) {
+                                                const std::shared_ptr<ViewReader>& reader, std::string_view name) {
   const fuse_ino_t id = GetNodeId(key);
   Node& node = FindOrAddNode(id);
   if (!IsAlreadyCounted(node) && node.lookup_count++ == 0) {
     node.key = key;
     node.attributes = attributes;
-    node.parent = parent;
     if (OwnsReader(attributes)) node.reader = reader;
   }
+  node.parent = parent;
+  node.name = name;
   const std::shared_ptr<ViewReader>& tree = node.reader ? node.reader : reader;
   const auto is_obsolete = [&](const auto& known) { return known.expired() || known.lock() == tree; };
   node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
@@ -242,10 +243,11 @@ Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t director
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(directory));
   const NodeKey key = FindNode(directory)->key;
-  const Result<Attributes> attributes = co_await directories_.Lookup(location.reader, location.inode, std::move(name));
+  const Result<Attributes> attributes = co_await directories_.Lookup(location.reader, location.inode, name);
   if (attributes.code() == ErrorCode::kNotFound) co_return ReplyAbsent(request);
   ROWAN_CO_RETURN_IF_ERROR(attributes);
-  co_return ReplyEntry(request, AddLookup(directory, MakeChildKey(key, *attributes), *attributes, location.reader));
+  co_return ReplyEntry(request,
+                       AddLookup(directory, MakeChildKey(key, *attributes), *attributes, location.reader, name));
 }
 
 Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info) {
@@ -274,7 +276,7 @@ Task<Status> ImmutableFileSystem::ListDirectory(fuse_ino_t directory, DirectoryR
     const NodeKey key = MakeChildKey(directory_key, attributes);
     fuse_entry_param entry = MakeEntry(attributes, GetNodeId(key), kUnlimitedCacheTimeout);
     if (!next_offset || !reply.Add(name, entry, *next_offset)) break;
-    if (reply.has_attributes()) AddLookup(directory, key, attributes, location.reader);
+    if (reply.has_attributes()) AddLookup(directory, key, attributes, location.reader, name);
   }
   co_return reply.Send();
 }

@@ -43,8 +43,9 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
     NodeKey key{};
     Attributes attributes;
     uint64_t lookup_count = 0;
-    // Of a directory.
+    // Of its latest lookup. A successor does not know the name.
     fuse_ino_t parent = FUSE_ROOT_ID;
+    std::string name;
     std::shared_ptr<ViewReader> reader;  // Also of a block volume's file, which is the root of its tree.
     // The trees in which the kernel has looked the node up.
     absl::InlinedVector<std::weak_ptr<ViewReader>, 2> readers;
@@ -63,7 +64,7 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   void InheritNodes(const std::function<std::shared_ptr<ViewReader>(View)>& create_reader);
   // Counts one lookup, which the caller must then send to the kernel.
   fuse_entry_param AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
-                             const std::shared_ptr<ViewReader>& reader);
+                             const std::shared_ptr<ViewReader>& reader, std::string_view name = {});
   // RecordListing for a subclass's own directory. False if the kernel does not have that node.
   bool UpdateListing(fuse_ino_t directory, std::string_view listing);
   DirectoryCache& directories() { return directories_; }

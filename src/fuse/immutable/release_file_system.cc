@@ -7,6 +7,8 @@
 #include <set>
 
 #include "client/jobs/job_tag.h"
+#include "client/jobs/mount_table.h"
+#include "client/jobs/pin_ioctls.h"
 #include "fuse/immutable/virtual_directory.h"
 
 namespace rowan {
@@ -76,9 +78,12 @@ void ReleaseFileSystem::UpdateDirectoryTimes(ReleaseNumber current, const std::v
 
 fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
   fuse_lowlevel_ops operations = ImmutableFileSystem::GetOperations();
-  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, auto...) {
-    StartHandler(FuseConnection::FromRequest(request).file_system(), &ReleaseFileSystem::PinRelease,
-                 RequestKind::kQuery, request, node, command);
+  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, void* /*argument*/,
+                        fuse_file_info* /*file*/, unsigned /*flags*/, const void* input, size_t input_size,
+                        size_t /*output_size*/) {
+    StartHandler(FuseConnection::FromRequest(request).file_system(), &ReleaseFileSystem::AnswerIoctl,
+                 RequestKind::kQuery, request, node, command,
+                 input_size > 0 ? std::string(static_cast<const char*>(input), input_size) : std::string());
   };
   return operations;
 }
@@ -214,7 +219,7 @@ Task<Status> ReleaseFileSystem::LookUpVolume(fuse_req_t request, fuse_ino_t dire
   const auto reader = std::make_shared<ViewReader>(sites_, volume->view);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader));
   const NodeKey key = MakeDirectoryKey(reader->view().volume, kRootInode, number);
-  co_return ReplyEntry(request, AddLookup(directory, key, attributes, reader));
+  co_return ReplyEntry(request, AddLookup(directory, key, attributes, reader, name));
 }
 
 Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
@@ -254,6 +259,26 @@ Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryRepl
   co_return reply.Send();
 }
 
+std::string ReleaseFileSystem::FormatPath(fuse_ino_t node) const {
+  const Node* entry = FindNode(node);
+  std::string path;
+  for (; entry != nullptr && !entry->name.empty(); entry = FindNode(entry->parent)) {
+    path.insert(0, path.empty() ? entry->name : entry->name + "/");
+    if (DescribeNode(entry->parent)) return path;
+  }
+  return "";
+}
+
+Task<Status> ReleaseFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
+                                     fuse_file_info file) {
+  if (const std::string job = job_tracer_ ? pins_.FindJobName(fuse_req_ctx(request)->pid) : ""; !job.empty()) {
+    const std::string path = FormatPath(node);
+    if (!path.empty()) job_tracer_->RecordRead(job, path, {static_cast<uint64_t>(offset), size});
+  }
+  open_releases_.RecordRead();
+  return ImmutableFileSystem::Read(request, node, size, offset, file);
+}
+
 Task<Result<BufferList>> ReleaseFileSystem::ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) {
   const Node* file = FindNode(node);
   if (file == nullptr) co_return MakeError(ErrorCode::kStale);
@@ -278,13 +303,26 @@ Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node)
   co_return Status{};
 }
 
-Task<Status> ReleaseFileSystem::PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command) {
+Task<Status> ReleaseFileSystem::AnswerIoctl(fuse_req_t request, fuse_ino_t node, unsigned command, std::string input) {
   const auto description = DescribeNode(node);
-  if (command != kPinReleaseIoctl || !description || description->first != NodeKind::kRelease) {
+  if (!description || description->first != NodeKind::kRelease) co_return ReplyError(request, ENOTTY);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  int result = 0;
+  if (command == kPinReleaseIoctl) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddPin(thread_id, description->second));
+    result = static_cast<int>(job_tag_);
+  } else if (uint64_t namespace_id = 0; command == kCompareNamespaceIoctl) {
+    input.copy(reinterpret_cast<char*>(&namespace_id), sizeof(namespace_id));
+    const uint64_t own_id = FindMountNamespaceId();
+    result = own_id == 0 || own_id == namespace_id;
+  } else if (command == kNameJobIoctl) {
+    const std::string name = input.substr(0, std::min(input.find('\0'), kMaxJobNameBytes));
+    if (name.empty() || !pins_.SetJobName(thread_id, name)) co_return MakeError(ErrorCode::kInvalidArgument);
+    if (job_tracer_) job_tracer_->StartReplay(name, *releases_.at(description->second).release);
+  } else {
     co_return ReplyError(request, ENOTTY);
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
-  fuse_reply_ioctl(request, static_cast<int>(job_tag_), nullptr, 0);
+  fuse_reply_ioctl(request, result, nullptr, 0);
   co_return Status{};
 }
 

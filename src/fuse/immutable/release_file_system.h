@@ -11,6 +11,7 @@
 
 #include "client/jobs/open_releases.h"
 #include "client/jobs/process_pins.h"
+#include "client/release/job_tracer.h"
 #include "client/release/release_client.h"
 #include "client/release/release_prefetcher.h"
 #include "fuse/device/device_connection.h"
@@ -29,6 +30,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
   Task<> RestoreState();
   void EnablePrefetching(std::string channel) {
+    job_tracer_.emplace(sites_, channel, content_, directories());
     prefetcher_.emplace(sites_, std::move(channel), content_, directories());
   }
   fuse_lowlevel_ops GetOperations() const override;
@@ -66,9 +68,12 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Status> LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number, std::string name);
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
   Task<Status> ListReleases(fuse_ino_t directory, DirectoryReply reply);
+  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
   Task<Result<BufferList>> ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) override;
   Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node) override;
-  Task<Status> PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command);
+  Task<Status> AnswerIoctl(fuse_req_t request, fuse_ino_t node, unsigned command, std::string input);
+  // VOLUME/PATH, or an empty string if a part of it is not known.
+  std::string FormatPath(fuse_ino_t node) const;
 
   std::vector<ReleaseNumber> ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases);
   std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
@@ -83,6 +88,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   ServerPool& sites_;
   ReleaseContent& content_;
   std::optional<ReleasePrefetcher> prefetcher_;
+  std::optional<JobTracer> job_tracer_;
   WallTime mount_time_;
   std::string release_listing_;  // Of `releases`, as for RecordListing.
   std::map<ReleaseNumber, ReleaseUse> releases_;

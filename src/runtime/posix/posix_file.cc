@@ -99,7 +99,7 @@ class OpenFile {
   int GetDirectDescriptor() {
     std::call_once(direct_open_flag_, [this] {
       direct_descriptor_ = FileDescriptor(
-          open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
+          open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
     });
     return direct_descriptor_.get();
   }
@@ -165,6 +165,10 @@ class PosixFile final : public File {
     return ReadRange(workers_, file_, offset, length);
   }
 
+  Task<Result<Buffer>> ReadUncached(uint64_t offset, size_t length) override {
+    return ReadPages(workers_, file_, offset, length);
+  }
+
   Task<Status> Write(uint64_t offset, BufferList data, Durability durability) override {
     return WriteCached(workers_, file_, offset, std::move(data), durability);
   }
@@ -220,6 +224,27 @@ class PosixFile final : public File {
       }
     }
     co_return co_await WriteCached(workers, std::move(file), offset, std::move(data), durability);
+  }
+
+  static Task<Result<Buffer>> ReadPages(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
+                                        size_t length) {
+    if (const int descriptor = file->GetDirectDescriptor(); descriptor >= 0) {
+      const size_t head_size = offset % kPageBytes;
+      const size_t size = RoundUpToPage(head_size + length);
+      const Buffer allocation = Buffer::Allocate(size + kPageBytes);
+      Buffer pages = allocation.Slice(-reinterpret_cast<uintptr_t>(allocation.data()) % kPageBytes, size);
+      ssize_t result = 0;
+      if (IoRing* ring = workers.GetRing()) result = co_await ring->Read(descriptor, offset - head_size, pages);
+      if (result == 0) {
+        result = co_await workers.readers.Run([file, pages, position = offset - head_size]() mutable {
+          return pread(file->GetDirectDescriptor(), pages.mutable_span().data(), pages.size(),
+                       static_cast<off_t>(position));
+        });
+      }
+      if (std::cmp_greater_equal(result, head_size + length)) co_return pages.Slice(head_size, length);
+    }
+    // The cached read reports the error of a direct one, and completes a short one.
+    co_return co_await ReadRange(workers, std::move(file), offset, length);
   }
 
   static Task<Result<Buffer>> ReadRange(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,

@@ -29,7 +29,8 @@ class RenderChecksTest : public testing::Test {
     fs::create_directory_symlink(name, root_ / "current");
   }
   Result<AssetReader> OpenCurrent(bool is_pinned) {
-    return AssetReader::Open(root_ / "current", is_pinned, floor_, distinct_bytes_);
+    return AssetReader::Open(root_ / "current", is_pinned ? Pinning::kResolvedOnce : Pinning::kNone, floor_,
+                             distinct_bytes_);
   }
 
   const fs::path root_ = fs::temp_directory_path() / fmt::format("rowan-render-{:x}", CreateRandomSeed());
