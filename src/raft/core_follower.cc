@@ -91,7 +91,8 @@ AppendResponse RaftCore::MakeAppendResponse() const {
           .needs_snapshot = needs_snapshot_,
           // The leader takes a member that is unfit for lack of space for a whole copy.
           .is_space_low = host_condition_.is_space_low && !host_condition_.lacks_records,
-          .fitness = fitness_.fitness()};
+          .fitness = fitness_.fitness(),
+          .accepts_files = true};
 }
 
 }  // namespace rowan

@@ -55,6 +55,7 @@ void GroupRunner::Tick() {
     tasks_.Spawn(DeleteReserve());
   }
   core_->Tick(host_.condition);
+  ArchiveCompactedEntries();
   RunStep();
   const bool is_checkpoint_due = IsCheckpointDue();
   checkpoint_delay_ = is_checkpoint_due ? checkpoint_delay_ + GetTickInterval(host_.options) : Duration::zero();
@@ -114,7 +115,7 @@ void GroupRunner::RunStep() {
     read_progressed_.NotifyAll();
   }
   for (GroupMember& receiver : output.snapshot_receivers) {
-    snapshot_senders_.Spawn(SendSnapshotTo(std::move(receiver)));
+    snapshot_senders_.Spawn(CatchUpFollower(std::move(receiver)));
   }
 }
 

@@ -1,6 +1,7 @@
 // Connects one RaftCore to the disk, the network and the state machine. group_runner.cc has proposals, reads and the
-// apply loop; runner_storage.cc has the log writes, checkpoints and snapshots, runner_reads.cc the reads off the
-// loop, runner_witnesses.cc the calls to witnesses and observers, and runner_scrub.cc the scrub.
+// apply loop; runner_storage.cc has the log writes, checkpoints and received snapshots, runner_catch_up.cc what a
+// leader sends to a member that is far behind, runner_reads.cc the reads off the loop, runner_witnesses.cc the calls to
+// witnesses and observers, and runner_scrub.cc the scrub.
 //
 // Every storage error except a full disk has one remedy: the member stops, and reopens its files as after a crash.
 // Restart recovery then covers whatever the disk has lost. A corrupt store is replaced by a snapshot, and deleted only
@@ -12,6 +13,7 @@
 #include <optional>
 
 #include "raft/loaded_record_store.h"
+#include "raft/log_archive.h"
 #include "raft/raft_core.h"
 #include "raft/raft_host.h"
 #include "raft/segmented_log.h"
@@ -124,9 +126,14 @@ class GroupRunner : public RaftGroup {
   Task<Status> WriteCheckpoint();
   Task<> DeleteReserve(bool is_startup = false);
   Task<> WaitForSpace();
-  Task<> SendSnapshotTo(GroupMember receiver);
   Task<Status> InstallSnapshot();
   Task<Status> DeleteObsoleteStores(bool is_store_redundant);
+
+  void ArchiveCompactedEntries();
+  Task<> CatchUpFollower(GroupMember receiver);
+  // Returns false if `receiver` needs a snapshot instead.
+  Task<bool> SendArchivedEntries(GroupMember receiver, LogIndex previous_index);
+  Task<Status> SendSnapshot(GroupMember receiver);
 
   Task<> RunScrubs();
   Task<Result<bool>> ScrubStorePart();
@@ -144,6 +151,7 @@ class GroupRunner : public RaftGroup {
   StoreDirectory store_directory_;
   SnapshotReceiver snapshot_receiver_;
   std::unique_ptr<SegmentedLog> log_;
+  LogArchive archive_{host_.runtime, GetDirectory() + "/archive", host_.options.segment_bytes};
   std::unique_ptr<AppliedState> state_;
   std::unique_ptr<RaftCore> core_;
   // Held to write to a store or to replace it.
@@ -168,6 +176,12 @@ class GroupRunner : public RaftGroup {
 
   // Records are preloaded until then.
   TimePoint disk_use_end_time_;
+  struct MissWindow {
+    TimePoint start_time;
+    uint64_t first_entry_count = 0;
+    uint64_t tolerated_miss_count = 0;  // Before the preloading begins.
+    uint64_t miss_count = 0;
+  } miss_window_;
   LogIndex preloaded_index_;
   // Counts the reads that reader threads have been given. It bounds the work that their completion brings to the loop.
   Semaphore load_window_{4096};

@@ -13,6 +13,11 @@ constexpr uint64_t kEntryOverheadBytes = 80;
 
 }  // namespace
 
+uint64_t EstimateEntryBytes(const LogEntry& entry) {
+  const Buffer* command = std::get_if<Buffer>(&entry.content);
+  return kEntryOverheadBytes + (command ? command->size() : 0);
+}
+
 MemoryLog::MemoryLog(LogBase base, std::vector<LogEntry> entries) : base_(std::move(base)) {
   for (LogEntry& entry : entries) Append(std::move(entry));
   durable_index_ = last_index();
@@ -76,7 +81,7 @@ uint64_t MemoryLog::GetBytesAfter(LogIndex index) const { return GetEndOffset(la
 
 void MemoryLog::Append(LogEntry entry) {
   const Buffer* command = std::get_if<Buffer>(&entry.content);
-  const uint64_t end_offset = GetEndOffset(last_index()) + kEntryOverheadBytes + (command ? command->size() : 0);
+  const uint64_t end_offset = GetEndOffset(last_index()) + EstimateEntryBytes(entry);
   if (command == nullptr && !std::holds_alternative<Empty>(entry.content)) config_indexes_.push_back(last_index() + 1);
   slots_.push_back({std::move(entry), end_offset});
 }

@@ -10,6 +10,15 @@
 
 namespace rowan {
 
+struct EntryRange {
+  using Format = StoredRecordFormat;
+  LogPosition previous;
+  std::vector<LogEntry> entries;
+};
+
+// Approximate memory use.
+uint64_t EstimateEntryBytes(const LogEntry& entry);
+
 class MemoryLog {
  public:
   // `entries` follow `base` and are durable.

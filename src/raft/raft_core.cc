@@ -173,16 +173,29 @@ void RaftCore::RecordCheckpoint(const LogBase& checkpoint) {
   CompactLog();
 }
 
+LogIndex RaftCore::GetReplicatedIndex() const {
+  return is_leader() ? replicator_->GetReplicatedIndex(/*only_responsive=*/false) : follower_.replicated_index;
+}
+
+// Round 0 confirms nothing.
+void RaftCore::SendCommittedEntries(const GroupMember& receiver, EntryRange range) {
+  Send(receiver, AppendRequest{range.previous, std::move(range.entries), commit_index_, 0, GetReplicatedIndex()});
+}
+
 void RaftCore::CompactLog() {
   LogIndex index = log_.base_index();
   const auto is_discardable = [&](LogIndex replicated_index, uint64_t retained_bytes) {
     return index < replicated_index || log_.GetBytesAfter(index) > retained_bytes;
   };
-  const LogIndex all_index = is_leader() ? replicator_->GetReplicatedIndex(false) : follower_.replicated_index;
+  const LogIndex all_index = GetReplicatedIndex();
   const LogIndex responsive_index = is_leader() ? replicator_->GetReplicatedIndex(true) : log_.last_index();
   while (index < checkpoint_index_ && is_discardable(all_index, config_.options.retained_log_bytes) &&
          is_discardable(responsive_index, config_.options.max_log_bytes / 2)) {
     ++index;
+  }
+  if (LogIndex lacked_index = std::max(all_index, log_.base_index()); lacked_index < index) {
+    EntryRange& range = compacted_entries_.emplace_back(log_.GetPosition(lacked_index));
+    while (lacked_index < index) range.entries.push_back(log_.GetEntry(++lacked_index));
   }
   log_.CompactThrough(index);
 }

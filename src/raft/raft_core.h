@@ -87,6 +87,10 @@ class RaftCore {
   // The state machine's store is durable up to `checkpoint`, by a local checkpoint or by a snapshot. Requires
   // checkpoint.position.index >= log().base_index().
   void RecordCheckpoint(const LogBase& checkpoint);
+  // The entries that have left log() since the last call although another member may lack them.
+  std::vector<EntryRange> TakeCompactedEntries() { return std::exchange(compacted_entries_, {}); }
+  // Every member has the entries up to this index.
+  LogIndex GetReplicatedIndex() const;
   // A member without a usable store still votes and replicates. It leads only to hand its log to another member.
   void SetNeedsSnapshot(bool needs_snapshot) {
     needs_snapshot_ = needs_snapshot;
@@ -105,6 +109,8 @@ class RaftCore {
 
   // These require is_leader().
   Result<LogIndex> Propose(Buffer command);
+  // For a receiver in RaftOutput::snapshot_receivers that lacks `range`, which precedes log().
+  void SendCommittedEntries(const GroupMember& receiver, EntryRange range);
   Status BeginTransfer(NodeId target);
   bool is_transferring() const { return static_cast<bool>(transfer_target_); }
   Replicator& replicator() { return *replicator_; }
@@ -209,6 +215,7 @@ class RaftCore {
   MemoryLog log_;
   LogIndex commit_index_;
   LogIndex checkpoint_index_;
+  std::vector<EntryRange> compacted_entries_;
   bool needs_snapshot_ = false;
   bool is_snapshot_space_scarce_ = false;  // Space has been low since the snapshot became necessary.
   HostCondition host_condition_;

@@ -34,7 +34,7 @@ struct RaftOptions {
   // Bounds the entries in memory and on disk, and so the restart time. Up to half of it is kept for a follower that is
   // catching up. At least 4 times max_uncommitted_bytes.
   uint64_t max_log_bytes = 256 * kMiB;
-  // Checkpointed entries that are kept for a member that does not respond.
+  // Checkpointed entries that are kept in memory for a member that does not respond. Earlier ones go to a LogArchive.
   uint64_t retained_log_bytes = 16 * kMiB;
   uint64_t segment_bytes = 4 * kMiB;
 
@@ -42,6 +42,8 @@ struct RaftOptions {
   // Applied log bytes or dirty store bytes that start a checkpoint before the interval ends.
   uint64_t checkpoint_bytes = 8 * kMiB;
   uint64_t snapshot_chunk_bytes = 1 * kMiB;
+  // A smaller store is sent as records, which leaves its garbage behind and takes less than a second.
+  uint64_t min_file_snapshot_bytes = 4 * kMiB;
   Duration snapshot_chunk_timeout = 10s;
   // Pause between two verifications of all checksums of the store and the log.
   Duration scrub_interval = 1h;

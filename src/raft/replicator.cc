@@ -75,6 +75,7 @@ void Replicator::HandleResponse(NodeId node, DiskId disk, const AppendResponse& 
   follower->response_time = now_;
   follower->is_space_low = response.is_space_low;
   follower->fitness = response.fitness;
+  follower->accepts_files = response.accepts_files;
   if (is_counted) follower->counted_response_time = now_;
   if (std::exchange(follower->restart_epoch, response.restart_epoch) != response.restart_epoch) {
     DiscardAcknowledgements();
@@ -104,15 +105,16 @@ void Replicator::HandleRejection(Follower& follower, const AppendResponse& respo
   follower.is_probing = true;
   follower.sent_index = shared.index;
   if (shared.index > rejection.hint.index || shared.term > rejection.hint.term) {
-    RequestSnapshot(follower, response.round);
+    RequestSnapshot(follower, response.round, rejection.hint);
   } else {
     follower.is_heartbeat_due = true;
   }
 }
 
-void Replicator::RequestSnapshot(Follower& follower, uint64_t response_round) {
+void Replicator::RequestSnapshot(Follower& follower, uint64_t response_round, std::optional<LogPosition> log_end) {
   if (follower.is_receiving_snapshot || response_round <= follower.snapshot_round) return;
   follower.is_receiving_snapshot = true;
+  follower.log_end = log_end;
   snapshot_receivers_.push_back(follower.member);
 }
 
@@ -129,6 +131,16 @@ void Replicator::FinishSnapshot(NodeId node) {
   follower->snapshot_round = round_;
   follower->progress_time = now_;
   is_round_due_ = true;
+}
+
+std::optional<LogPosition> Replicator::GetLogEnd(NodeId node) const {
+  const Follower* follower = FindFollower(node);
+  return follower != nullptr && !follower->is_space_low ? follower->log_end : std::nullopt;
+}
+
+bool Replicator::AcceptsFiles(NodeId node) const {
+  const Follower* follower = FindFollower(node);
+  return follower != nullptr && follower->accepts_files && !follower->is_space_low;
 }
 
 uint64_t Replicator::RequestRound() {

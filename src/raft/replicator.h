@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "raft/membership.h"
@@ -57,6 +58,10 @@ class Replicator {
   // Each follower is returned once, until FinishSnapshot.
   std::vector<GroupMember> TakeSnapshotReceivers() { return std::exchange(snapshot_receivers_, {}); }
   void FinishSnapshot(NodeId node);
+  // Of such a follower that only lacks entries: its last one that may match.
+  std::optional<LogPosition> GetLogEnd(NodeId node) const;
+  // Whether the follower can receive a store's files, and has space for them.
+  bool AcceptsFiles(NodeId node) const;
 
  private:
   struct Follower {
@@ -75,7 +80,9 @@ class Replicator {
     bool needs_snapshot = false;
     bool is_space_low = false;
     Fitness fitness = Fitness::kFit;
+    bool accepts_files = false;
     bool is_receiving_snapshot = false;
+    std::optional<LogPosition> log_end;  // In the rejection that has caused the snapshot.
     // Responses up to this round predate the end of the last snapshot.
     uint64_t snapshot_round = 0;
     Duration response_time{};
@@ -87,7 +94,7 @@ class Replicator {
 
   const Follower* FindFollower(NodeId node) const;
   void HandleRejection(Follower& follower, const AppendResponse& response);
-  void RequestSnapshot(Follower& follower, uint64_t response_round);
+  void RequestSnapshot(Follower& follower, uint64_t response_round, std::optional<LogPosition> log_end = {});
   void SendToFollower(Follower& follower, LogIndex commit_index, const Sender& send);
   bool IsResponsive(const Follower& follower) const;
   bool IsCaughtUp(const Follower& follower) const;

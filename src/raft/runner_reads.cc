@@ -15,6 +15,9 @@ constexpr int kMaxAttemptCount = 16;
 constexpr ptrdiff_t kMaxBatchReadCount = 256;
 // Preloading decodes each entry twice, which a shard whose records are all in memory should not pay for.
 constexpr Duration kPreloadDuration = 1s;
+// Nor should a busy shard whose misses are rare. A slow disk lowers its rate, which resumes the preloading.
+constexpr uint64_t kMinBusyEntryCount = 200;
+constexpr uint64_t kMinEntriesPerRareMiss = 2;
 
 }  // namespace
 
@@ -53,6 +56,7 @@ Task<Status> GroupRunner::RunOffLoop(std::function<Status()> work) {
 Task<Status> GroupRunner::LoadRecords(std::vector<KeyValueRead> reads, LoadedRecords& records) {
   disk_use_end_time_ = host_.runtime.Now() + kPreloadDuration;
   host_.runtime.metrics().GetValue("raft_background_reads_total") += reads.size();
+  miss_window_.miss_count += reads.size();
   ++pending_load_count_;
   const absl::Cleanup end_load = [this] {
     --pending_load_count_;
@@ -91,8 +95,16 @@ bool GroupRunner::IsDiskInUse() {
   if (const uint64_t count = state_->loaded_store.TakeBlockingReadCount(); count > 0) {
     host_.runtime.metrics().GetValue("raft_blocking_reads_total") += count;
     disk_use_end_time_ = host_.runtime.Now() + kPreloadDuration;
+    miss_window_.miss_count += count;
   }
-  return host_.runtime.Now() < disk_use_end_time_;
+  const TimePoint now = host_.runtime.Now();
+  if (now - miss_window_.start_time >= kPreloadDuration) {
+    const uint64_t entry_count = applied_entry_count_ - miss_window_.first_entry_count;
+    const bool is_busy = entry_count >= kMinBusyEntryCount && now - miss_window_.start_time < 2 * kPreloadDuration;
+    const uint64_t rare_miss_count = is_busy ? entry_count / kMinEntriesPerRareMiss : 0;
+    miss_window_ = {now, applied_entry_count_, miss_window_.miss_count < rare_miss_count ? rare_miss_count : 0};
+  }
+  return now < disk_use_end_time_ && miss_window_.miss_count >= miss_window_.tolerated_miss_count;
 }
 
 Task<> GroupRunner::PreloadRecords(std::function<void()> read) {

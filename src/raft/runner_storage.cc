@@ -1,4 +1,4 @@
-// GroupRunner's disk work: opening, log writes, checkpoints and snapshots.
+// GroupRunner's disk work: opening, log writes, checkpoints and the receiving of snapshots.
 #include <algorithm>
 
 #include "base/log.h"
@@ -48,6 +48,7 @@ Task<Status> GroupRunner::OpenStorage() {
     LogError("group {}: no usable store reaches index {}; waiting for a snapshot", config_.id, base_index);
     CountEvent("raft_store_rebuilds_total");
   }
+  archive_.Clear();
   failure_ = {};
   has_older_stores_ = true;
   required_checkpoint_index_ = log_trim_index_ = LogIndex();
@@ -195,33 +196,6 @@ Task<Status> GroupRunner::WriteCheckpoint() {
   co_return co_await snapshot_receiver_.Abort();
 }
 
-Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
-  Status status = GetStorageStatus();
-  if (status.ok()) {
-    // A receiver with a corrupt store may have compacted its log beyond this member's last checkpoint.
-    const LogIndex index = required_checkpoint_index_ = state_->applied.index;
-    checkpoint_needed_.NotifyAll();
-    while (state_->store.checkpoint.position.index < index) co_await checkpoint_completed_.Wait();
-    LogInfo("group {}: sending a snapshot at index {} to node {}", config_.id, index, receiver.node);
-    SnapshotSender sender(host_.rpc_client, host_.options, state_->observed_store, store_mutex_);
-    const auto is_store_redundant = [&] {
-      return core_->is_leader() && !host_.condition.lacks_records &&
-             core_->replicator().IsStoreRedundant(receiver.node);
-    };
-    status = co_await sender.Send(config_.id, {receiver.node, AddRouteKey(receiver.address, config_.id.value())},
-                                  is_store_redundant);
-    if (!sender.store_status().ok()) co_return Fail(sender.store_status());
-  }
-  if (status.ok()) ++sent_snapshot_count_;
-  CountEvent(status.ok() ? "raft_snapshots_sent_total" : "raft_snapshot_failures_total");
-  if (!status.ok()) {
-    LogWarning("group {}: the snapshot for node {} failed: {}", config_.id, receiver.node, status);
-    co_await host_.runtime.Sleep(host_.options.election_timeout);
-  }
-  if (core_->is_leader()) core_->replicator().FinishSnapshot(receiver.node);
-  ScheduleStep();
-}
-
 Task<Status> GroupRunner::ReceiveSnapshotChunk(SnapshotChunkRequest chunk) {
   if (!is_running()) co_return failure_;
   const Semaphore::Permit permit = co_await store_mutex_.Acquire();
@@ -264,17 +238,16 @@ Task<Status> GroupRunner::InstallSnapshot() {
     co_return MakeError(ErrorCode::kStale, "node {} cannot use a snapshot at index {}: it is at index {}",
                         host_.self.node, checkpoint.position.index, required_index);
   }
-  StateStore store = snapshot_receiver_.TakeStore();
   is_installing_snapshot_ = true;
-  const Status status = co_await store.MarkComplete(checkpoint);
+  Result<StateStore> store = co_await snapshot_receiver_.CompleteStore(checkpoint);
   is_installing_snapshot_ = false;
   // After an error either store may be the newest complete one, which only reopening can tell.
-  if (!status.ok()) Fail({ErrorCode::kIoError, status.ToString()});
+  if (!store.ok()) Fail({ErrorCode::kIoError, store.status().ToString()});
   if (!is_running()) co_return failure_;
 
   snapshot_senders_.Cancel();
   core_->StepDown();
-  state_ = std::make_unique<AppliedState>(std::move(store), config_);
+  state_ = std::make_unique<AppliedState>(*std::move(store), config_);
   core_->SetNeedsSnapshot(false);
   core_->RecordCheckpoint(checkpoint);
   log_trim_index_ = checkpoint.position.index;

@@ -76,7 +76,8 @@ Task<Result<std::vector<SnapshotSender::Records>>> SnapshotSender::ReadFinalChun
   co_return chunks;
 }
 
-Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver, std::function<bool()> is_store_redundant) {
+Task<Status> SnapshotSender::Send(const SnapshotTarget& target) {
+  const auto& [group, receiver, is_store_redundant] = target;
   {
     const Semaphore::Permit permit = co_await store_mutex_.Acquire();
     store_.senders_.push_back(this);
@@ -107,12 +108,17 @@ Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver, std::func
 Task<Status> SnapshotReceiver::AddChunk(SnapshotChunkRequest chunk) {
   if (chunk.chunk_index == 0) {
     ROWAN_CO_RETURN_IF_ERROR(co_await Abort());
-    ROWAN_CO_ASSIGN_OR_RETURN(store_, co_await directory_.Create());
+    is_importing_ = chunk.file_part.has_value();
+    if (is_importing_) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await directory_.BeginImport());
+    } else {
+      ROWAN_CO_ASSIGN_OR_RETURN(store_, co_await directory_.Create());
+    }
     transfer_id_ = chunk.transfer_id;
     next_chunk_index_ = 0;
     checkpoint_record_.clear();
   }
-  if (!store_ || chunk.transfer_id != transfer_id_ || chunk.chunk_index != next_chunk_index_) {
+  if ((!store_ && !is_importing_) || chunk.transfer_id != transfer_id_ || chunk.chunk_index != next_chunk_index_) {
     co_return MakeError(ErrorCode::kConflict, "chunk {} of snapshot transfer {} is not the expected one",
                         chunk.chunk_index, chunk.transfer_id);
   }
@@ -125,14 +131,39 @@ Task<Status> SnapshotReceiver::AddChunk(SnapshotChunkRequest chunk) {
       updates.push_back({std::move(key), std::move(value)});
     }
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await store_->records->Write(std::move(updates)));
+  if (store_) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await store_->records->Write(std::move(updates)));
+  } else if (chunk.file_part) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await AddFilePart(*std::move(chunk.file_part)));
+  }
   ++next_chunk_index_;
   co_return Status();
 }
 
+Task<Status> SnapshotReceiver::AddFilePart(SnapshotFilePart part) {
+  if (file_ == nullptr) {
+    ROWAN_CO_ASSIGN_OR_RETURN(file_, co_await directory_.CreateImportedFile(std::move(part.file_name)));
+  }
+  if (!part.data.empty()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await file_->Write(part.offset, std::move(part.data), Durability::kBuffered));
+  }
+  if (!part.is_last) co_return Status();
+  const std::unique_ptr<File> file = std::move(file_);
+  co_return co_await file->Sync();
+}
+
+Task<Result<StateStore>> SnapshotReceiver::CompleteStore(LogBase checkpoint) {
+  if (std::exchange(is_importing_, false)) co_return co_await directory_.Import();
+  StateStore store = *std::exchange(store_, std::nullopt);
+  ROWAN_CO_RETURN_IF_ERROR(co_await store.MarkComplete(std::move(checkpoint)));
+  co_return store;
+}
+
 Task<Status> SnapshotReceiver::Abort() {
+  file_.reset();
+  if (std::exchange(is_importing_, false)) co_return co_await directory_.AbortImport();
   if (!store_) co_return Status();
-  const uint64_t generation = TakeStore().generation;
+  const uint64_t generation = std::exchange(store_, std::nullopt)->generation;
   co_return co_await directory_.Remove(generation);
 }
 

@@ -19,6 +19,12 @@ namespace rowan {
 
 class SnapshotSender;
 
+struct SnapshotTarget {
+  GroupId group;
+  GroupMember receiver;
+  std::function<bool()> is_store_redundant;  // Supplies that field of each chunk.
+};
+
 // The store as checkpoints see it: it tells the transfers in progress which keys each write has changed.
 class ObservedStore final : public StoreDecorator {
  public:
@@ -42,8 +48,7 @@ class SnapshotSender {
   SnapshotSender& operator=(const SnapshotSender&) = delete;
   ~SnapshotSender() { std::erase(store_.senders_, this); }
 
-  // `is_store_redundant` supplies that field of each chunk.
-  Task<Status> Send(GroupId group, GroupMember receiver, std::function<bool()> is_store_redundant);
+  Task<Status> Send(const SnapshotTarget& target);
   // After an error: whether the local store caused it.
   const Status& store_status() const { return store_status_; }
 
@@ -77,14 +82,19 @@ class SnapshotReceiver {
   Task<Status> AddChunk(SnapshotChunkRequest chunk);
   // After the last chunk: the checkpoint of the received records.
   Result<LogBase> GetCheckpoint() const { return DecodeCheckpoint(checkpoint_record_); }
-  // After the last chunk: the store, which is not yet marked complete.
-  StateStore TakeStore() { return *std::exchange(store_, std::nullopt); }
+  // After the last chunk: makes the store complete and durable.
+  Task<Result<StateStore>> CompleteStore(LogBase checkpoint);
   // Removes the store of an unfinished transfer.
   Task<Status> Abort();
 
  private:
+  Task<Status> AddFilePart(SnapshotFilePart part);
+
   StoreDirectory& directory_;
+  // A transfer has either a store or files.
   std::optional<StateStore> store_;
+  bool is_importing_ = false;
+  std::unique_ptr<File> file_;  // Until its last part.
   uint64_t transfer_id_ = 0;
   uint64_t next_chunk_index_ = 0;
   std::string checkpoint_record_;

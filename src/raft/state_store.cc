@@ -68,6 +68,7 @@ Task<Result<StateStore>> StoreDirectory::Open(uint64_t generation) {
 }
 
 Task<Result<StateStore>> StoreDirectory::OpenNewest() {
+  std::ignore = co_await AbortImport();
   ROWAN_CO_ASSIGN_OR_RETURN(auto generations, co_await ListNumberedEntries(disk_, directory_, kStorePrefix));
   if (!generations.empty()) highest_generation_ = std::max(highest_generation_, generations.back());
   for (; !generations.empty() && generations.back() > corrupt_generation_; generations.pop_back()) {
@@ -85,6 +86,23 @@ Task<Result<StateStore>> StoreDirectory::Create() {
   StateStore store{++highest_generation_};
   ROWAN_CO_ASSIGN_OR_RETURN(store.records, co_await disk_.OpenKeyValueStore(GetPath(store.generation), options_));
   co_return store;
+}
+
+Task<Status> StoreDirectory::BeginImport() {
+  ++highest_generation_;
+  return AbortImport();
+}
+
+Task<Result<std::unique_ptr<File>>> StoreDirectory::CreateImportedFile(std::string name) {
+  if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not the name of a store's file", name);
+  }
+  co_return co_await disk_.OpenFile(GetImportPath() + "/" + name, Disk::OpenMode::kCreateIfMissing);
+}
+
+Task<Result<StateStore>> StoreDirectory::Import() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await disk_.Rename(GetImportPath(), GetPath(highest_generation_)));
+  co_return co_await Open(highest_generation_);
 }
 
 Task<Status> StoreDirectory::RemoveOlder(uint64_t generation) {

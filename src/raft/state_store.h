@@ -44,14 +44,20 @@ class StoreDirectory {
   Task<Result<StateStore>> OpenNewest();
   // An empty, incomplete store.
   Task<Result<StateStore>> Create();
+  // The files of a KeyValueExport are collected in a directory that is no store until Import renames it.
+  Task<Status> BeginImport();
+  Task<Result<std::unique_ptr<File>>> CreateImportedFile(std::string name);
+  Task<Result<StateStore>> Import();
+  Task<Status> AbortImport() { return disk_.Remove(GetImportPath()); }
   Task<Status> Remove(uint64_t generation) { return disk_.Remove(GetPath(generation)); }
   Task<Status> RemoveOlder(uint64_t generation);
-  // Keeps only the store of the last Create.
+  // Keeps only the store of the last Create or BeginImport.
   Task<Status> RemoveAllButNewest() { return RemoveOlder(highest_generation_); }
   void MarkCorrupt(uint64_t generation) { corrupt_generation_ = generation; }
 
  private:
   std::string GetPath(uint64_t generation) const;
+  std::string GetImportPath() const { return directory_ + "/import"; }
   // Returns kNotFound if the store is incomplete.
   Task<Result<StateStore>> Open(uint64_t generation);
 

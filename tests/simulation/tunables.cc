@@ -17,6 +17,7 @@ void RandomizeRaft(RaftOptions& raft, RandomSource& random) {
   raft.checkpoint_bytes = random.DrawLogUniform(2 * kKiB, raft.max_uncommitted_bytes);
   raft.scrub_interval = random.DrawDuration(2s, 60s);
   raft.snapshot_chunk_bytes = random.DrawLogUniform(kKiB, 256 * kKiB);
+  raft.min_file_snapshot_bytes = raft.snapshot_chunk_bytes;
 }
 
 void RandomizeMeta(MetaOptions& meta, RandomSource& random) {

@@ -130,6 +130,7 @@ struct AppendResponse {
   bool needs_snapshot = false;
   bool is_space_low = false;
   Fitness fitness = Fitness::kFit;
+  bool accepts_files = false;  // In SnapshotChunkRequest.
 };
 
 // Asks the receiver to campaign at once.
@@ -176,7 +177,15 @@ struct RaftMessage {
   NodeId GetSender() const { return sender.node; }
 };
 
-// A part of the sender's KeyValueStore. A chunk is sent after the response to its predecessor.
+// The parts of a file are sent in order, and before the next file's.
+struct SnapshotFilePart {
+  std::string file_name;
+  uint64_t offset = 0;
+  Buffer data;
+  bool is_last = false;
+};
+
+// A part of the sender's KeyValueStore. A chunk that overtakes its predecessor fails.
 struct SnapshotChunkRequest {
   static constexpr Method kMethod{101, "SnapshotChunk", Role::kServer, MethodKind::kDiscovery};
   static constexpr size_t kBaseFieldCount = 6;
@@ -192,6 +201,8 @@ struct SnapshotChunkRequest {
   bool is_last = false;
   // A quorum without the receiver has current stores, so the receiver may delete its own to make room.
   bool is_store_redundant = false;
+  // If chunk 0 has it, so has every chunk but the last, whose only record is the files' checkpoint record.
+  std::optional<SnapshotFilePart> file_part;
 };
 
 }  // namespace rowan

@@ -31,6 +31,7 @@ RaftOptions MakeRandomOptions(std::mt19937_64& random) {
   options.snapshot_chunk_bytes = choose(200, kMiB);
   options.snapshot_chunk_timeout = 2s;
   options.reserve_bytes = 16 * kKiB;
+  options.min_file_snapshot_bytes = options.snapshot_chunk_bytes == 200 ? 0 : kMiB;
   return options;
 }
 

@@ -49,6 +49,7 @@ class DigestStateMachine : public StateMachine {
   }
 
   void FlushCaches() override { store_.Put("summary", EncodeToString(summary_)); }
+  WriteBehindStore& store() { return store_; }
   LogIndex last_index() const { return summary_.last_index; }
   // Reveals corruption that no command has read yet.
   void ReadAllKeys() {
@@ -90,6 +91,8 @@ TestGroup::TestGroup(uint64_t seed, size_t voter_count, size_t host_count, RaftO
     GetStoreHost(index).Start([this, index](Runtime& runtime) { return RunStore(runtime, index); });
   }
 }
+
+WriteBehindStore& TestGroup::GetStore(size_t index) { return GetStateMachine(*GetGroup(index)).store(); }
 
 void TestGroup::Start(size_t index) {
   GetHost(index).Start([this, index](Runtime& runtime) { return RunMember(runtime, index); });

@@ -9,6 +9,7 @@
 
 #include "raft/raft_host.h"
 #include "rpc/schema/witness.h"
+#include "runtime/write_behind_store.h"
 #include "simulator/simulator.h"
 
 namespace rowan {
@@ -45,6 +46,8 @@ class TestGroup {
   SimulatedHost& GetHost(size_t index) { return *members_[index].host; }
   // Null unless the host runs and has opened the group.
   RaftGroup* GetGroup(size_t index) { return members_[index].group; }
+  // That of the state machine. Requires GetGroup.
+  WriteBehindStore& GetStore(size_t index);
   uint64_t SumMetric(const std::string& name);
 
   void Start(size_t index);

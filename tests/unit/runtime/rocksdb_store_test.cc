@@ -57,6 +57,40 @@ class ManyTablesTest : public RocksDbStoreTest {
   static std::string GetKey(size_t index) { return fmt::format("{:05}", index); }
 };
 
+TEST_F(ManyTablesTest, GetManyReturnsEachKeysValue) {
+  store_ = *OpenStore();
+  std::vector<std::string> keys;
+  for (size_t index = 0; index < 2 * kTableCount * kKeysPerTable; index += 7) keys.push_back(GetKey(index));
+  const auto values = RunTask(store_->GetMany(keys));
+  ASSERT_EQ(values.size(), keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) EXPECT_EQ(*values[index], *store_->Get(keys[index]));
+}
+
+TEST_F(ManyTablesTest, ExportedFilesOpenAsTheStoreOfThatTime) {
+  store_ = *OpenStore();
+  const std::unique_ptr<KeyValueExport> exported = *RunTask(store_->ExportFiles());
+  ASSERT_EQ(RunTask(store_->Write({{"later", "value"}})), Status());
+  ASSERT_EQ(RunTask(store_->Sync()), Status());
+  for (size_t index = 0; index < exported->files().size(); ++index) {
+    const auto& [name, size] = exported->files()[index];
+    const auto copy = *RunTask(disk().OpenFile("copy/" + name, Disk::OpenMode::kCreateIfMissing));
+    ASSERT_EQ(RunTask(copy->Write(0, *RunTask(exported->Read(index, 0, size)), Durability::kBuffered)), Status());
+  }
+  EXPECT_EQ(CollectKeys((*OpenStore("copy"))->Scan("", "")).size(), kTableCount * kKeysPerTable);
+}
+
+TEST_F(RocksDbStoreTest, ExportRefusesADamagedTable) {
+  const std::string path = CreateTable();
+  const auto table = *RunTask(disk().OpenFile(path, Disk::OpenMode::kExisting));
+  ASSERT_EQ(RunTask(table->Write(100, Buffer::Copy("damage"), Durability::kSynced)), Status());
+  store_ = *OpenStore();
+  const std::unique_ptr<KeyValueExport> exported = *RunTask(store_->ExportFiles());
+  for (size_t index = 0; index < exported->files().size(); ++index) {
+    const auto& [name, size] = exported->files()[index];
+    EXPECT_EQ(RunTask(exported->Read(index, 0, size)).code() == ErrorCode::kCorrupt, path.ends_with(name)) << name;
+  }
+}
+
 TEST_F(ManyTablesTest, CachedScanIsCompleteOrFails) {
   store_ = *OpenStore();
   // The cache has whole tables, but not those in between.
