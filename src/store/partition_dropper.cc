@@ -11,8 +11,12 @@ constexpr Duration kDropInterval = 2s;
 }  // namespace
 
 Task<> PartitionDropper::DropPartitionsWhenLeft() {
-  while (true) {
+  for (std::optional<bool> was_live;;) {
     co_await context_.runtime.Sleep(kDropInterval);
+    if (!context_.cluster.is_topology_confirmed()) continue;
+    // The catalog gives a returning store its former groups back, for which this leaves it one interval.
+    const bool is_live = context_.IsLive(context_.GetSelf());
+    if (std::exchange(was_live, is_live) != is_live) continue;
     for (const Placement partition : context_.log.ListPartitions()) {
       if (ShouldDrop(partition)) std::ignore = co_await DropPartition(partition);  // The next round tries again.
     }

@@ -53,14 +53,17 @@ class ChangePlanner {
   }
 
   PlacementChanges PlanChanges() && {
+    ReverseReplacements();
     FinishChanges();
     const bool is_blocked = ReplaceUnwritableMembers();
     // The groups with the least redundancy get the stores' repair slots first.
-    ReplaceMembers(/*min_dead_count=*/2, [&](NodeId store) { return IsLost(store); });
+    ReplaceMembers(/*min_dead_count=*/2, [&](NodeId store) { return IsLostUnexpectedly(store); });
+    ReplaceExpectedMembers();
     // A repair that cannot finish would take the space for writes, and some groups would still survive only one
     // failure.
     ReplaceMembers(/*min_dead_count=*/1, [&](NodeId store) {
-      return observations_.lacks_room_for_repair ? GetNode(store).state == NodeState::kRemoved : IsLost(store);
+      return observations_.lacks_room_for_repair ? GetNode(store).state == NodeState::kRemoved
+                                                 : IsLostUnexpectedly(store);
     });
     ReplaceMembers(/*min_dead_count=*/0, [&](NodeId store) { return GetNode(store).state == NodeState::kDraining; });
     // Balancing would compete with repair, and its loads would be wrong once a store returns or is replaced.
@@ -101,6 +104,38 @@ class ChangePlanner {
            (!IsLive(store) && observations_.failed_stores.contains(store));
   }
 
+  bool IsLostUnexpectedly(NodeId store) const {
+    return IsLost(store) &&
+           (GetNode(store).state != NodeState::kActive || !observations_.expected_stores.contains(store));
+  }
+
+  // The returned store needs only what it has missed, so this takes none of its repair slots.
+  void ReverseReplacements() {
+    for (const auto& [id, replacement] : observations_.reversible_replacements) {
+      const PlacementGroup& group = GetGroup(id);
+      // The reverse change would delay the repair of any other member.
+      const auto is_settled = [&](NodeId store) { return IsSettled(store); };
+      if (group.epoch == replacement.epoch && !group.is_closed &&
+          std::ranges::all_of(replacement.original_stores, is_settled)) {
+        StartChange(id, replacement.original_stores);
+      }
+    }
+  }
+
+  // In each group that has no redundancy left.
+  void ReplaceExpectedMembers() {
+    if (observations_.expected_stores.empty()) return;
+    const auto is_lost = [&](NodeId store) { return IsLost(store); };
+    for (const auto& [data_fragment_count, groups] : layouts_) {
+      CountLoads(groups);
+      for (const PlacementGroupId id : groups) {
+        if (CanChange(id) && std::ranges::count_if(GetGroup(id).stores, is_lost) >= 2) {
+          ReplaceFirstMatch(id, /*min_dead_count=*/2, is_lost);
+        }
+      }
+    }
+  }
+
   // True if enough members are among the group's `reporters`, and all others are lost.
   bool HaveMembersReported(PlacementGroupId id, const std::map<PlacementGroupId, std::set<NodeId>>& reporters) const {
     const auto found = reporters.find(id);
@@ -119,6 +154,7 @@ class ChangePlanner {
   // Also counts the groups that each store is still being filled with.
   void FinishChanges() {
     for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
+      if (changes_.contains(id)) continue;
       if (group->previous_stores.empty()) {
         if (group->is_closed && HaveMembersReported(id, observations_.emptied_stores)) {
           (changes_[id] = *group).stores.clear();
@@ -145,7 +181,7 @@ class ChangePlanner {
     for (const auto& [data_fragment_count, groups] : layouts_) {
       CountLoads(groups);
       for (const PlacementGroupId id : groups) {
-        if (GetGroup(id).previous_stores.empty()) continue;
+        if (changes_.contains(id) || GetGroup(id).previous_stores.empty()) continue;
         const auto filled = observations_.filled_stores.find(id);
         std::vector<NodeId> unfilled = GetGroup(id).stores;
         std::erase_if(unfilled, [&](NodeId store) {

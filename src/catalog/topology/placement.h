@@ -3,7 +3,8 @@
 // Invariants: a group with k data fragments (1 for copies) has k + 2 stores in distinct failure domains. A change
 // replaces one store and increments the epoch. The next change starts only after at least k, and at least 2, of the new
 // members hold everything from the epochs before, so every object can always be read from `stores` and
-// `previous_stores` together.
+// `previous_stores` together. An unfinished change can also be reversed: every object then has a write quorum in one of
+// the same two lists, and the reverse change copies those of the list that is dropped.
 //
 // The groups with one k are a *layout*. The catalog doubles the groups of a layout as stores are added, and the groups
 // of one doubling are a *cohort*. Older cohorts have more data per group, so they are balanced first, by themselves.
@@ -25,6 +26,15 @@ inline constexpr size_t kMaxRepairedDomainCount = kParityFragmentCount;
 
 using PlacementChanges = std::map<PlacementGroupId, PlacementGroup>;
 
+// A change in which a store that was down has left a group.
+struct Replacement {
+  Epoch epoch;
+  NodeId store;
+  std::vector<NodeId> original_stores;
+
+  bool operator==(const Replacement&) const = default;
+};
+
 // What the leader knows from heartbeats, beyond NodeInfo::is_live.
 struct StoreObservations {
   std::set<NodeId> failed_stores;  // Silent for so long that they are to be replaced.
@@ -44,6 +54,10 @@ struct StoreObservations {
   uint32_t fill_tenths = 0;
   // True if several failure domains are down, and a complete repair would fill the live stores.
   bool lacks_room_for_repair = false;
+  // The `failed_stores` that were stopped on purpose. They are replaced only in groups that have lost another member.
+  std::set<NodeId> expected_stores;
+  // Those, finished or not, whose stores have returned with their objects.
+  std::map<PlacementGroupId, Replacement> reversible_replacements;
 
   bool operator==(const StoreObservations&) const = default;
 };
@@ -58,8 +72,8 @@ struct PlacementLimits {
 // Requires stores in at least 3 failure domains among `nodes`. If they are equally large, the result is balanced.
 PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout, uint64_t seed);
 
-// Finishes the changes that are complete, then starts repairs, drains and balancing moves, in that order of priority,
-// and adds or closes groups as the stores call for.
+// Finishes the changes that are complete, then starts reversals, repairs, drains and balancing moves, in that order of
+// priority, and adds or closes groups as the stores call for.
 PlacementChanges PlanPlacementChanges(const Topology& topology, const StoreObservations& observations,
                                       const PlacementLimits& limits);
 

@@ -6,6 +6,7 @@
 #include "catalog/topology/cluster_layout.h"
 #include "catalog/topology/fence_inheritance.h"
 #include "catalog/topology/placement.h"
+#include "catalog/topology/replacement_history.h"
 #include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
 
@@ -172,6 +173,7 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
   std::pair<LogIndex, StoreObservations> settled_input;
   OutageTracker outages;
   JoinTracker joins;
+  ReplacementHistory replacements;
   while (true) {
     monitor.UpdateAvailableBytes();
     // No other command changes a group that has not started, so these stay current during the suspension.
@@ -181,8 +183,9 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
     TopologyChange change{.nodes = FindLivenessChanges(replica, monitor), .groups = std::move(started_groups)};
     const Duration time_since_outage = outages.UpdateTimeSinceOutage(topology, runtime.Now());
     const Duration time_since_join = joins.UpdateTimeSinceJoin(topology, runtime.Now());
-    if (auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage, time_since_join));
-        input != settled_input) {
+    auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage, time_since_join));
+    input.second.reversible_replacements = replacements.Update(topology, monitor);
+    if (input != settled_input) {
       change.placement_groups = PlanPlacementChanges(
           topology, input.second,
           {options.max_repairs_per_store, options.max_balancing_moves_per_store, options.placement_group_count});
