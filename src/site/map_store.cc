@@ -28,7 +28,9 @@ std::string MakeAbsentPrefix(VolumeId volume, bool is_superseded) {
 std::string MakeObjectKey(const std::string& prefix, const ObjectId& object) {
   return fmt::format("{}{:016x}{:016x}", prefix, object.generation, object.sequence);
 }
-std::string MakePendingKey(const ObjectId& object) { return MakeObjectKey(MakePendingPrefix(object.volume), object); }
+std::string MakePendingKey(VolumeId volume, const ObjectId& object) {
+  return MakeObjectKey(MakePendingPrefix(volume), object);
+}
 
 }  // namespace
 
@@ -144,29 +146,33 @@ void MapStore::RemoveStagedRelease(const ReleaseKey& key) {
   if (staged_releases_.erase(key) > 0) IndexViews();
 }
 
-void MapStore::AddPendingObject(PendingObject pending) {
-  const std::string key = MakePendingKey(pending.object);
+void MapStore::AddPendingObject(VolumeId volume, PendingObject pending) {
+  const std::string key = MakePendingKey(volume, pending.object);
   auto earlier = DecodeValue<PendingObject>(store_.Get(key));
   pending.blocks.Add(earlier.blocks);
   pending.chunks.merge(earlier.chunks);
   store_.Put(key, EncodeToString(pending));
 }
 
-bool MapStore::IsObjectPending(const ObjectId& object) { return store_.Get(MakePendingKey(object)).has_value(); }
+bool MapStore::IsObjectPending(const ObjectId& object) {
+  return store_.Get(MakePendingKey(object.volume, object)).has_value();
+}
 
-std::optional<PendingObject> MapStore::FindPendingObject(const ObjectId& object) {
-  const auto value = store_.Get(MakePendingKey(object));
+std::optional<PendingObject> MapStore::FindPendingObject(VolumeId volume, const ObjectId& object) {
+  const auto value = store_.Get(MakePendingKey(volume, object));
   return value ? std::optional(DecodeValue<PendingObject>(value)) : std::nullopt;
 }
 
-void MapStore::RemovePendingObject(const ObjectId& object) { store_.Delete(MakePendingKey(object)); }
+void MapStore::RemovePendingObject(VolumeId volume, const ObjectId& object) {
+  store_.Delete(MakePendingKey(volume, object));
+}
 
 std::vector<PendingObject> MapStore::ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
                                                         size_t max_count) {
   const std::string prefix = MakePendingPrefix(volume);
   std::vector<PendingObject> objects;
   // '~' follows every hexadecimal digit.
-  store_.Scan(after ? MakePendingKey(*after) + '~' : prefix, prefix + '~',
+  store_.Scan(after ? MakePendingKey(volume, *after) + '~' : prefix, prefix + '~',
               [&](std::string_view, std::string_view value) {
                 objects.push_back(DecodeValue<PendingObject>(value));
                 return objects.size() < max_count;

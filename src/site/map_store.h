@@ -73,12 +73,14 @@ class MapStore {
   Task<Status> AddStagedRelease(Release release);
   void RemoveStagedRelease(const ReleaseKey& key);
 
+  // `volume` is the one that is being staged, which is the object's own or a clone of it.
   // Adds to what is pending for the object already.
-  void AddPendingObject(PendingObject pending);
+  void AddPendingObject(VolumeId volume, PendingObject pending);
+  // For its own volume.
   bool IsObjectPending(const ObjectId& object);
-  std::optional<PendingObject> FindPendingObject(const ObjectId& object);
+  std::optional<PendingObject> FindPendingObject(VolumeId volume, const ObjectId& object);
   bool HasPendingObjects(VolumeId volume) { return !ListPendingObjects(volume, std::nullopt, 1).empty(); }
-  void RemovePendingObject(const ObjectId& object);
+  void RemovePendingObject(VolumeId volume, const ObjectId& object);
   // In the order in which the objects were written, which is the same at every site.
   std::vector<PendingObject> ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
                                                 size_t max_count);

@@ -243,7 +243,7 @@ Task<Status> Stager::ReclaimSpace() {
     ROWAN_CO_RETURN_IF_ERROR(maps_.status());
     for (const ObjectId& object : objects) {
       ROWAN_CO_RETURN_IF_ERROR(context_.payload.DeleteCopy(object));
-      if (maps_.IsObjectPending(object)) maps_.RemovePendingObject(object);
+      if (maps_.IsObjectPending(object)) maps_.RemovePendingObject(object.volume, object);
       maps_.RemoveAbsentObject(object);
     }
     replica.ForgetObjects(objects);

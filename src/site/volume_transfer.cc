@@ -187,7 +187,7 @@ Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source
   }
   for (auto& [object, pending] : objects) {
     if (context_.payload.HasPrefix(object, pending.blocks)) continue;
-    context_.maps.AddPendingObject(std::move(pending));
+    context_.maps.AddPendingObject(view_.volume, std::move(pending));
     if (added_objects_ && added_objects_->size() < kMaxAddedObjectCount) added_objects_->insert(object);
   }
   metrics_.GetValue("site_staged_records_total") += page.changes.size();
@@ -215,7 +215,7 @@ std::vector<PendingObject> VolumeTransfer::ListNextObjects(const std::vector<Pen
   std::vector<PendingObject> page;
   for (auto object = after ? added_objects_->upper_bound(*after) : added_objects_->begin();
        object != added_objects_->end() && page.size() < kPendingPageSize; ++object) {
-    if (auto pending = context_.maps.FindPendingObject(*object)) page.push_back(*std::move(pending));
+    if (auto pending = context_.maps.FindPendingObject(view_.volume, *object)) page.push_back(*std::move(pending));
   }
   return page;
 }
@@ -229,7 +229,7 @@ Task<Status> VolumeTransfer::PullNewObjects() {
       if (IsNeeded(pending)) {
         pending_bytes += pending.blocks.GetByteCount();
       } else {
-        maps.RemovePendingObject(pending.object);
+        maps.RemovePendingObject(view_.volume, pending.object);
       }
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
@@ -276,7 +276,7 @@ Task<Status> VolumeTransfer::PullObjects(const std::set<ChunkId>* hot_chunks) {
       if (std::ranges::none_of(pending.chunks, is_selected)) continue;
       const uint32_t length = pending.blocks.GetByteCount();
       if (!IsNeeded(pending)) {
-        context_.maps.RemovePendingObject(pending.object);
+        context_.maps.RemovePendingObject(view_.volume, pending.object);
         progress_.total_bytes -= std::min<uint64_t>(length, progress_.total_bytes);
         continue;
       }
@@ -317,7 +317,7 @@ Task<> VolumeTransfer::RunObjectTask(PendingObject pending, Semaphore::Permit) {
     object_error_ = MakeError(status.code, "object {}: {}", pending.object, status);
     co_return;
   }
-  context_.maps.RemovePendingObject(pending.object);
+  context_.maps.RemovePendingObject(view_.volume, pending.object);
   progress_.staged_bytes += pending.blocks.GetByteCount();
   progress_.problem.clear();
   context_.transfer_advanced.NotifyAll();

@@ -1,5 +1,7 @@
 #include "store_client/forward_directory.h"
 
+#include "rpc/schema/catalog.h"
+
 namespace rowan {
 namespace {
 
@@ -35,11 +37,27 @@ Task<Result<std::vector<Result<ObjectRange>>>> ForwardDirectory::LookUpTargets(s
 }
 
 Task<Result<std::vector<ObjectForward>>> ForwardDirectory::CallShard(FindForwardsRequest request, Duration timeout) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.cluster.FindVolume(request.volume));
-  request.group = volume.group;
-  auto forwards = co_await context_.cluster.GetGroupClient(volume.group).Call(request, timeout);
-  if (forwards.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume.id);
+  ROWAN_CO_ASSIGN_OR_RETURN(request.group, co_await FindShard(request.volume, timeout));
+  auto forwards = co_await context_.cluster.GetGroupClient(request.group).Call(request, timeout);
+  if (forwards.code() == ErrorCode::kVolumeMoved) {
+    context_.cluster.ForgetVolume(request.volume);
+    deleted_volume_shards_.erase(request.volume);
+  }
   co_return forwards;
+}
+
+// The clones of a deleted volume still read its objects.
+Task<Result<GroupId>> ForwardDirectory::FindShard(VolumeId id, Duration timeout) {
+  if (const auto found = deleted_volume_shards_.find(id); found != deleted_volume_shards_.end())
+    co_return found->second;
+  const Result<VolumeInfo> volume = co_await context_.cluster.FindVolume(id);
+  if (volume.ok()) co_return volume->group;
+  if (volume.code() != ErrorCode::kStale) co_return volume.status();
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const std::optional<GroupId> shard,
+      co_await context_.cluster.GetGroupClient(kCatalogGroup).Call(LocateVolumeRequest{id}, timeout));
+  if (!shard) co_return volume.status();
+  co_return deleted_volume_shards_[id] = *shard;
 }
 
 }  // namespace rowan

@@ -29,10 +29,12 @@ class ForwardDirectory {
 
   Task<Result<std::vector<Result<ObjectRange>>>> LookUpTargets(std::vector<ObjectId> objects, Duration timeout);
   Task<Result<std::vector<ObjectForward>>> CallShard(FindForwardsRequest request, Duration timeout);
+  Task<Result<GroupId>> FindShard(VolumeId id, Duration timeout);
 
   NodeContext context_;
   LruCache<ObjectId, ObjectRange> cache_{kMaxCachedForwards};
   std::map<VolumeId, Batcher<ObjectId, Result<ObjectRange>>> lookups_;
+  std::map<VolumeId, GroupId> deleted_volume_shards_;
 };
 
 }  // namespace rowan

@@ -415,8 +415,9 @@ Task<> FaultInjector::DuplicateRequests() {
 }
 
 Task<> FaultInjector::MoveVolume() {
-  const Result<std::vector<VolumeOverview>> volumes = co_await cluster_.CallCatalog(ListVolumesRequest{});
+  Result<std::vector<VolumeOverview>> volumes = co_await cluster_.CallCatalog(ListVolumesRequest{});
   if (!volumes.ok()) co_return;
+  std::erase_if(*volumes, [](const auto& volume) { return volume.info.name.starts_with(kTemporaryVolumePrefix); });
   const MoveVolumeRequest request{cluster_.MakeRequestId(), random_.Choose(*volumes).info.name,
                                   random_.Choose(cluster_.shard_ids())};
   if (!moving_volumes_.insert(request.name).second) co_return;

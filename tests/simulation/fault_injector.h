@@ -10,6 +10,9 @@
 
 namespace rowan {
 
+// The volumes with this prefix may be deleted at any time, so no fault moves them.
+inline constexpr std::string_view kTemporaryVolumePrefix = "temporary-";
+
 class FaultInjector {
  public:
   // Enables a random subset of the fault kinds, because a few faults that repeat reach states that all at once do not.

@@ -18,6 +18,7 @@ struct SourceVersion {
   WallTime time = WallTime::max();
   std::vector<MirroredSnapshot> mirrored_snapshots;
   std::vector<std::string> hidden_names;  // Those of this mirror.
+  bool is_composite = false;              // The mirror passes it, and copies it afterwards if its release is current.
 };
 
 std::string GetMirroredName(const SnapshotInfo& snapshot) {
@@ -254,6 +255,11 @@ class MirrorUpdate {
       WallTime& time = versions_[snapshot.version].time;
       time = std::min(time, snapshot.creation_time);
     }
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                              co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
+    for (const Version version : status.composite_snapshots) {
+      if (const auto found = versions_.find(version); found != versions_.end()) found->second.is_composite = true;
+    }
     co_return co_await CheckVersionsAreKept();
   }
 
@@ -279,7 +285,7 @@ class MirrorUpdate {
   Task<Status> CopyVersionsUpTo(Version last_version, bool is_last) {
     for (auto& [version, snapshots] : versions_) {
       const Version first_version = status_.round_version ? status_.round_version : status_.source_version + 1;
-      if (version < first_version || version >= last_version) {
+      if (version < first_version || version >= last_version || snapshots.is_composite) {
         continue;
       }
       if (snapshots.hidden_names.empty()) {

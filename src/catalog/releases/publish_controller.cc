@@ -69,13 +69,25 @@ std::string PublishController::GetWaitingReason(const std::string& channel) cons
   return found == waiting_reasons_.end() ? "" : found->second;
 }
 
+bool PublishController::HasCurrentBase(const PendingPublish& publish) const {
+  const ChannelRecord& channel = replica_.state().channels.at(publish.channel);
+  return !publish.base_number || (publish.base_number == channel.GetCurrentNumber() && !channel.HasStagingRelease());
+}
+
 Task<> PublishController::RunPublish(LogIndex key) {
   Progress progress{replica_.runtime().Now()};
   Backoff backoff(replica_.runtime(), 5ms, 1s);
   for (int attempt_count = 1; replica_.state().pending_publishes.contains(key); ++attempt_count) {
     const PendingPublish publish = replica_.state().pending_publishes.at(key);
+    if (publish.base_number && replica_.state().channels.at(publish.channel).HasStagingRelease()) {
+      waiting_reasons_[publish.channel] = "Waiting for the release that the sites are staging.";
+      co_await replica_.changed().Wait();
+      waiting_reasons_.erase(publish.channel);
+      progress = {replica_.runtime().Now()};
+      continue;
+    }
     CatalogCommand command = AbandonAttemptCommand{publish.attempt};
-    if (publish.attempt > inherited_index_) {
+    if (publish.attempt > inherited_index_ && HasCurrentBase(publish)) {
       if (attempt_count > 1) co_await backoff.Wait();
       const Duration hold_timeout = replica_.options().hold_timeout * std::min(attempt_count, kMaxHoldTimeoutFactor);
       command = co_await RunAttempt(publish, progress, hold_timeout);
@@ -153,7 +165,7 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, Progr
     co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots), replica_.group().GetLeaderTerm()};
   }
   const Status status = hold_status.ok() ? snapshots.status() : hold_status;
-  if (hold_status.code == ErrorCode::kInterrupted ||
+  if (hold_status.code == ErrorCode::kInterrupted || !HasCurrentBase(publish) ||
       (hold_status.ok() && ShouldRetry(status, publish, runtime.Now() - progress.start_time))) {
     co_return AbandonAttemptCommand{publish.attempt};
   }

@@ -29,6 +29,8 @@ class PublishController {
   };
 
   Task<> RunPublish(LogIndex key);
+  // False for a partial publish that must wait, or must be built on another release.
+  bool HasCurrentBase(const PendingPublish& publish) const;
   // Returns the command that ends the attempt.
   Task<CatalogCommand> RunAttempt(PendingPublish publish, Progress& progress, Duration hold_timeout);
   // Repeats SnapshotCut::HoldVolumes while the volumes drain, and leaves them draining. kInterrupted if the publish was

@@ -9,7 +9,7 @@ namespace {
 std::set<std::string> ListChannelVolumes(const CatalogState& state, const std::string& channel_name) {
   std::set<std::string> names;
   for (auto entry = state.pending_publishes.rbegin(); entry != state.pending_publishes.rend(); ++entry) {
-    if (entry->second.channel != channel_name || entry->second.is_candidate) continue;
+    if (entry->second.channel != channel_name || entry->second.is_candidate || entry->second.base_number) continue;
     for (const SnapshotSource& source : entry->second.sources) names.insert(source.volume.name);
     return names;
   }
@@ -33,6 +33,11 @@ ReleaseNumber FindOriginalRelease(const ChannelRecord& channel, ReleaseNumber nu
 }  // namespace
 
 Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request) {
+  if (!request.only_paths.empty()) {
+    if (request.sources.empty() && request.dropped_volumes.empty()) return {};
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--only keeps the volumes of the current release, so it takes no VOLUME and no --drop");
+  }
   std::set<std::string> expected_names = ListChannelVolumes(state, request.channel);
   const std::set<std::string> dropped_names = std::exchange(request.dropped_volumes, {});
   for (const std::string& name : dropped_names) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/schema/composite_snapshot.h"
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/snapshot_names.h"
@@ -25,7 +26,8 @@ Task<Result<typename Request::Response>> SnapshotCut::CallShard(const SnapshotSo
 }
 
 Task<Status> SnapshotCut::HoldVolume(const SnapshotSource& source) {
-  const HoldVolumeRequest request{source.volume.group, source.volume.id, hold_id_, hold_timeout_};
+  const HoldVolumeRequest request{source.volume.group, source.volume.id, hold_id_, hold_timeout_,
+                                  /*allows_unfinished_files=*/!source.paths.empty()};
   co_return (co_await CallShard(source, request)).status();
 }
 
@@ -113,7 +115,7 @@ Task<Result<typename TypedQuery::Answer>> SnapshotCut::RunQuery(const SnapshotSo
 
 Task<std::optional<std::string>> SnapshotCut::FindAbandonedFile() {
   for (const SnapshotSource& source : publish_.sources) {
-    if (!source.is_live()) continue;
+    if (!source.is_live() || !source.paths.empty()) continue;
     ListUnfinishedQuery query{.omits_open_files = true};
     do {
       const Result<UnfinishedPage> page = co_await RunQuery(source, Version(), query);
@@ -131,7 +133,7 @@ Task<std::optional<std::string>> SnapshotCut::FindAbandonedFile() {
 auto SnapshotCut::ListOpenFiles() -> Task<Result<std::set<OpenFile>>> {
   std::set<OpenFile> files;
   for (const SnapshotSource& source : publish_.sources) {
-    if (!source.is_live()) continue;
+    if (!source.is_live() || !source.paths.empty()) continue;
     ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await RunQuery(source, Version(), ListUnfinishedQuery()));
     std::vector<Task<Result<Attributes>>> queries;
     for (const UnfinishedFile& file : page.files) {
@@ -164,6 +166,17 @@ Task<Result<Version>> SnapshotCut::FindNamedSnapshot(const SnapshotSource& sourc
                       source.snapshot_name);
 }
 
+Task<Result<Version>> SnapshotCut::ComposeSnapshot(const SnapshotSource& source, std::string name) {
+  // Writers need not wait while the shard builds it.
+  if (drained_volumes_.erase(source.volume.id) > 0) std::ignore = co_await DrainVolume(source, Duration::zero());
+  const ComposeSnapshotRequest request{source.volume.group, source.volume.id, std::move(name), source.base_snapshot,
+                                       source.paths};
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Version composite, co_await CallShard(source, request));
+    if (composite) co_return composite;
+  }
+}
+
 Task<Result<Version>> SnapshotCut::TakeSnapshot(const SnapshotSource& source) {
   CreateSnapshotRequest request{.group = source.volume.group,
                                 .volume = source.volume.id,
@@ -179,6 +192,7 @@ Task<Result<Version>> SnapshotCut::TakeSnapshot(const SnapshotSource& source) {
   const Result<SnapshotInfo> snapshot = co_await CallShard(source, request);
   if (source.is_live()) co_await ResumeVolume(source);
   ROWAN_CO_RETURN_IF_ERROR(snapshot);
+  if (!source.paths.empty()) co_return co_await ComposeSnapshot(source, request.name);
   co_return snapshot->version;
 }
 

@@ -59,6 +59,7 @@ class SnapshotCut {
   Task<Result<typename TypedQuery::Answer>> RunQuery(const SnapshotSource& source, Version snapshot, TypedQuery query);
   Task<Status> CheckSnapshotFinished(const SnapshotSource& source, Version snapshot);
   Task<Result<Version>> FindNamedSnapshot(const SnapshotSource& source);
+  Task<Result<Version>> ComposeSnapshot(const SnapshotSource& source, std::string name);
   Task<Result<Version>> TakeSnapshot(const SnapshotSource& source);
 
   NodeContext context_;

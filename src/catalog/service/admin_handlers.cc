@@ -28,6 +28,7 @@ auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<Remov
 auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
 auto MakeCommand(const SetRateLimitRequest& request) { return ConvertFields<SetRateLimitCommand>(request); }
 auto MakeCommand(const CreateVolumeRequest& request) { return ConvertFields<CreateVolumeCommand>(request); }
+auto MakeCommand(const CloneVolumeRequest& request) { return ConvertFields<CloneVolumeCommand>(request); }
 auto MakeCommand(const SetRedundancyRequest& request) { return ConvertFields<SetRedundancyCommand>(request); }
 auto MakeCommand(const DeleteVolumeRequest& request) { return ConvertFields<DeleteVolumeCommand>(request); }
 auto MakeCommand(const RestoreVolumeRequest& request) { return ConvertFields<RestoreVolumeCommand>(request); }
@@ -44,7 +45,8 @@ auto MakeCommand(const PublishReleaseRequest& request) {
                                request.sources,
                                request.unfinished_file_timeout,
                                request.allows_unfinished_snapshots,
-                               request.is_candidate};
+                               request.is_candidate,
+                               request.only_paths};
 }
 
 template <typename Request>
@@ -169,6 +171,11 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& p
   }
   request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
   ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
+  co_return co_await HandleNewVolume(peer, std::move(request));
+}
+
+template <typename Request>
+Task<Result<VolumeInfo>> AdminHandlers::HandleNewVolume(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
   // The shard controller releases the name. A volume that waits for that cannot be deleted, so a refusal comes first.
   std::vector<RecordVolumeDeletionRequest> deletions = ListDeletionsToRecord(replica_.state(), request.name);
@@ -268,6 +275,16 @@ Result<std::vector<VolumeOverview>> AdminHandlers::AnswerQuery(const ListVolumes
   return volumes;
 }
 
+Result<std::vector<CloneOverview>> AdminHandlers::AnswerQuery(const ListClonesRequest& /*request*/) const {
+  std::vector<CloneOverview> clones;
+  for (const auto& [id, record] : replica_.state().volumes) {
+    if (!record.origin) continue;
+    const VolumeRecord& source = replica_.state().volumes.at(record.origin->source);
+    clones.push_back({id, source.info, source.phase == VolumePhase::kActive});
+  }
+  return clones;
+}
+
 Result<std::vector<ChannelOverview>> AdminHandlers::AnswerQuery(const ListChannelsRequest& request) const {
   std::vector<ChannelOverview> overviews;
   for (const auto& [name, channel] : replica_.state().channels) {
@@ -357,7 +374,7 @@ void AdminHandlers::RegisterHandlers() {
     (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);
   };
   register_queries.operator()<GetTopologyRequest, LookUpVolumeRequest, LocateVolumeRequest, ListVolumesRequest,
-                              ListChannelsRequest, GetMirroredSettingsRequest>();
+                              ListChannelsRequest, GetMirroredSettingsRequest, ListClonesRequest>();
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
@@ -370,6 +387,7 @@ void AdminHandlers::RegisterHandlers() {
         co_return replica_.state().requests.revision;
       });
   server.Register(this, &AdminHandlers::HandleCreateVolume);
+  server.Register(this, &AdminHandlers::HandleNewVolume<CloneVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleSetRedundancy);
   server.Register(this, &AdminHandlers::HandleRestoreVolume);
   server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {

@@ -7,6 +7,7 @@
 #include "catalog/releases/retirement_controller.h"
 #include "catalog/releases/staging_controller.h"
 #include "catalog/topology/node_monitor.h"
+#include "rpc/schema/clone.h"
 #include "rpc/schema/delegation.h"
 #include "rpc/schema/mirrored_settings.h"
 #include "rpc/schema/volume_name.h"
@@ -41,6 +42,8 @@ class AdminHandlers {
   template <typename Request>
   Task<Status> PrepareName(const PeerIdentity& peer, Request request, std::string name,
                            std::vector<RecordVolumeDeletionRequest> deletions);
+  template <typename Request>
+  Task<Result<VolumeInfo>> HandleNewVolume(const PeerIdentity& peer, Request request);
   Task<Result<VolumeInfo>> HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request);
   Task<Result<VolumeInfo>> HandleRestoreVolume(const PeerIdentity& peer, RestoreVolumeRequest request);
   Task<Result<VolumeInfo>> HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request);
@@ -58,6 +61,7 @@ class AdminHandlers {
   // Answers a request with AnswerQuery, as a fresh read.
   template <typename Request>
   Task<Result<typename Request::Response>> HandleQuery(const PeerIdentity& peer, Request request);
+  Result<std::vector<CloneOverview>> AnswerQuery(const ListClonesRequest& request) const;
   Result<Topology> AnswerQuery(const GetTopologyRequest& request) const;
   Result<VolumeInfo> AnswerQuery(const LookUpVolumeRequest& request) const;
   Result<std::optional<GroupId>> AnswerQuery(const LocateVolumeRequest& request) const;

@@ -18,6 +18,10 @@ std::string DescribeRequest(const CreateVolumeRequest& request) {
   return fmt::format("create volume {:?}", request.name);
 }
 
+std::string DescribeRequest(const CloneVolumeRequest& request) {
+  return fmt::format("clone volume {:?} as {:?}", request.source_name, request.name);
+}
+
 std::string DescribeRequest(const DeleteVolumeRequest& request) {
   return fmt::format("{} volume {:?}", request.is_permanent ? "purge" : "delete", request.name);
 }
@@ -65,6 +69,8 @@ std::string DescribeRequest(const PublishReleaseRequest& request) {
     description +=
         fmt::format(" {:?}", source.volume_name + (source.snapshot_name.empty() ? "" : "@") + source.snapshot_name);
   }
+  for (const PublishPath& path : request.only_paths)
+    description += fmt::format(" only {:?}", path.volume_name + ":" + path.path);
   return description;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/clone.h"
 #include "rpc/schema/release_admin.h"
 
 namespace rowan {
@@ -12,6 +13,7 @@ std::string DescribeRequest(const AddNodesRequest& request);
 std::string DescribeRequest(const DrainNodeRequest& request);
 std::string DescribeRequest(const RemoveNodeRequest& request);
 std::string DescribeRequest(const CreateVolumeRequest& request);
+std::string DescribeRequest(const CloneVolumeRequest& request);
 std::string DescribeRequest(const DeleteVolumeRequest& request);
 std::string DescribeRequest(const SetRedundancyRequest& request);
 std::string DescribeRequest(const MoveVolumeRequest& request);

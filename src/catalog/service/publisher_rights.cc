@@ -17,7 +17,11 @@ Status CheckMayPublish(const CatalogState& state, const std::string& client_name
 }
 
 Status AuthorizeSources(const CatalogState& state, const std::string& client_name, PublishReleaseRequest& request) {
-  if (request.sources.empty()) {
+  // The other volumes of a partial release stay as they are.
+  for (const PublishPath& path : request.only_paths) {
+    ROWAN_RETURN_IF_ERROR(CheckMayPublishVolume(state.topology.grants, client_name, path.volume_name));
+  }
+  if (request.sources.empty() && request.only_paths.empty()) {
     request.sources.push_back({.volume_name = request.channel});
   }
   for (const PublishSource& source : request.sources) {

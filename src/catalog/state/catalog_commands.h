@@ -75,6 +75,17 @@ struct CreateVolumeCommand {
   VolumeId mirror_source;
 };
 
+// Feature version 5.
+struct CloneVolumeCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string name;
+  std::string source_name;
+  std::string snapshot_name;
+  std::string channel_name;
+  ReleaseNumber release_number;
+};
+
 struct SetRedundancyCommand {
   using Format = LogEntryFormat;
   RequestId request_id;
@@ -115,7 +126,8 @@ struct PublishReleaseCommand {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_snapshots = false;
-  bool is_candidate = false;  // Feature version 5.
+  bool is_candidate = false;            // Feature version 5.
+  std::vector<PublishPath> only_paths;  // Feature version 5.
 };
 
 // Feature version 5.
@@ -247,7 +259,7 @@ using CatalogCommand =
                  DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
                  FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
-                 ActivateCandidateCommand>;
+                 ActivateCandidateCommand, CloneVolumeCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -286,6 +298,7 @@ Status ApplyCommand(ApplyContext& context, const SetRateLimitCommand& command);
 
 // volume_commands.cc
 Status ApplyCommand(ApplyContext& context, const CreateVolumeCommand& command);
+Status ApplyCommand(ApplyContext& context, const CloneVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const SetRedundancyCommand& command);
 Status ApplyCommand(ApplyContext& context, const DeleteVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const RestoreVolumeCommand& command);
@@ -295,12 +308,15 @@ Status ApplyCommand(ApplyContext& context, const FinishVolumePurgeCommand& comma
 Status ApplyCommand(ApplyContext& context, const MoveVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishVolumeMoveCommand& command);
 bool HasLiveMajority(const Topology& topology, const GroupInfo& group);
+// In any phase.
+std::vector<VolumeId> ListClones(const CatalogState& state, VolumeId source);
 // kBusy while the volume moves between shards.
 Status CheckNotMoving(const CatalogState& state, VolumeId volume);
 // kNotFound unless a volume in kActive has `name`.
 Result<VolumeInfo> FindActiveVolume(const CatalogState& state, const std::string& name);
 
 // release_commands.cc
+Result<ReleaseRecord*> FindRelease(CatalogState& state, const ReleaseKey& key);
 Status ApplyCommand(ApplyContext& context, const PublishReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const RollBackReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const SetReleaseHoldCommand& command);

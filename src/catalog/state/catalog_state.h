@@ -35,6 +35,14 @@ struct VolumeCreation {
   VolumeId mirror_source;
 };
 
+// What a clone began as. The fields other than `source` are those of CreateShardCloneRequest.
+struct CloneOrigin {
+  using Format = StoredRecordFormat;
+  VolumeId source;  // Its record stays, on the same shard, for as long as that of the clone.
+  std::string snapshot_name;
+  Version snapshot;
+};
+
 struct VolumeRecord {
   using Format = StoredRecordFormat;
   VolumeInfo info;
@@ -50,6 +58,7 @@ struct VolumeRecord {
   static constexpr size_t kBaseFieldCount = 8;
   // The move is to be cancelled, unless its source has committed it. Feature version 4.
   bool is_cancelling_move = false;
+  std::optional<CloneOrigin> origin;  // Feature version 5.
 };
 
 // The partial copy of a cancelled move, which is to be deleted.
@@ -79,6 +88,7 @@ struct ReleaseRecord {
   ReleaseNumber previous_number;
   std::map<std::string, std::string> hold_owners;  // Of the `holds` that a client has added. Feature version 5.
   bool is_candidate = false;                       // Until an ActivateCandidateCommand. Feature version 5.
+  ReleaseNumber base_number;                       // Of a partial release. Feature version 5.
 };
 
 // Never erased, so that release numbers never repeat (I10).
@@ -101,6 +111,12 @@ struct ChannelRecord {
   bool IsObsolete(ReleaseNumber number) const {
     return number <= std::max({last_activated_number, last_deleted_number, last_withdrawn_number});
   }
+  // Whether a release is about to become current.
+  bool HasStagingRelease() const {
+    return std::ranges::any_of(releases, [](const auto& entry) {
+      return entry.second.state == ReleaseState::kStaging && !entry.second.is_candidate;
+    });
+  }
   // The release whose volumes a publish has by default. Null if there is none.
   const Release* FindLatestRelease() const {
     for (const auto& [number, record] : std::views::reverse(releases)) {
@@ -120,6 +136,11 @@ struct SnapshotSource {
   std::string snapshot_name;
   Version snapshot;
 
+  static constexpr size_t kBaseFieldCount = 3;
+  // If set, the release gets this snapshot with only `paths` of the live volume. Feature version 5.
+  Version base_snapshot;
+  std::vector<std::string> paths;
+
   bool is_live() const { return snapshot_name.empty() && !snapshot; }
 };
 
@@ -136,7 +157,10 @@ struct PendingPublish {
 
   static constexpr size_t kBaseFieldCount = 7;
   bool allows_unfinished_snapshots = false;
-  bool is_candidate = false;  // Feature version 5.
+  // The rest needs feature version 5.
+  bool is_candidate = false;
+  std::vector<PublishPath> only_paths;
+  ReleaseNumber base_number;  // With `only_paths`: the release from which this attempt's `sources` derive.
 };
 
 // The snapshots of one attempt, which are to be deleted.

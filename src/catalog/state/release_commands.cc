@@ -5,6 +5,7 @@
 
 #include "catalog/state/catalog_commands.h"
 #include "catalog/state/names.h"
+#include "rpc/schema/composite_snapshot.h"
 #include "rpc/schema/release_history.h"
 
 namespace rowan {
@@ -18,6 +19,7 @@ constexpr size_t kMaxReleasesPerChannel = 1024;
 constexpr size_t kMaxPendingPublishes = 256;
 constexpr size_t kMaxSnapshotCleanups = 4096;
 constexpr size_t kMaxHoldsPerRelease = 256;
+constexpr size_t kMaxPartialPathBytes = 256 * kKiB;
 constexpr uint32_t kMaxRetentionCount = 256;
 constexpr Duration kMaxUnfinishedFileTimeout = 1h;
 
@@ -25,13 +27,6 @@ Result<ChannelRecord*> FindChannel(CatalogState& state, const std::string& name)
   const auto found = state.channels.find(name);
   if (found == state.channels.end()) return MakeError(ErrorCode::kNotFound, "channel {:?} does not exist", name);
   return &found->second;
-}
-
-Result<ReleaseRecord*> FindRelease(CatalogState& state, const ReleaseKey& key) {
-  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(state, key.channel));
-  if (const auto found = channel->releases.find(key.number); found != channel->releases.end()) return &found->second;
-  return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} {}", key.number, key.channel,
-                   key.number && key.number <= channel->last_number ? "has been retired" : "does not exist");
 }
 
 bool IsRollbackSource(const CatalogState& state, const std::string& channel_name, ReleaseNumber number) {
@@ -135,6 +130,48 @@ Result<std::vector<SnapshotSource>> ResolveSources(const CatalogState& state, st
   return resolved;
 }
 
+// Derives the sources of a partial publish from the release that is current now.
+Status ResolvePartialSources(CatalogState& state, PendingPublish& publish) {
+  const auto channel = state.channels.find(publish.channel);
+  const ReleaseNumber number = channel != state.channels.end() ? channel->second.GetCurrentNumber() : ReleaseNumber();
+  if (!number) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no current release to which --only could add",
+                     publish.channel);
+  }
+  const std::vector<ReleasedVolume>& volumes = channel->second.releases.at(number).release.volumes;
+  std::vector<SnapshotSource> sources;
+  sources.reserve(volumes.size());
+  for (const ReleasedVolume& volume : volumes) {
+    ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume.view.volume));
+    sources.push_back({.volume = state.volumes.at(volume.view.volume).info, .snapshot = volume.view.snapshot});
+  }
+  for (const auto& [volume_name, path] : publish.only_paths) {
+    const auto volume = std::ranges::find(volumes, volume_name, &ReleasedVolume::name);
+    if (volume == volumes.end()) {
+      return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} does not have volume {:?}", number,
+                       publish.channel, volume_name);
+    }
+    SnapshotSource& source = sources[volume - volumes.begin()];
+    source.snapshot = Version();
+    source.base_snapshot = volume->view.snapshot;
+    source.paths.push_back(path);
+  }
+  publish.sources = std::move(sources);
+  publish.base_number = number;
+  return {};
+}
+
+Status ValidatePartialPaths(const PublishReleaseCommand& command) {
+  size_t byte_count = 0;
+  for (const PublishPath& path : command.only_paths) byte_count += path.path.size();
+  if (command.only_paths.size() > kMaxPartialPaths || byte_count > kMaxPartialPathBytes) {
+    return MakeError(ErrorCode::kTooLarge,
+                     "--only takes at most {} paths of {} bytes in total, not {} of {}; name their directories",
+                     kMaxPartialPaths, kMaxPartialPathBytes, command.only_paths.size(), byte_count);
+  }
+  return {};
+}
+
 void RemoveRelease(ApplyContext& context, const ReleaseKey& key) {
   const ReleaseRecord record = std::move(context.state.channels.at(key.channel).releases.extract(key.number).mapped());
   SnapshotCleanup& cleanup = context.state.snapshot_cleanups[record.attempt];
@@ -183,24 +220,37 @@ auto FindAttempt(CatalogState& state, AttemptId attempt) {
 
 }  // namespace
 
+Result<ReleaseRecord*> FindRelease(CatalogState& state, const ReleaseKey& key) {
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(state, key.channel));
+  if (const auto found = channel->releases.find(key.number); found != channel->releases.end()) return &found->second;
+  return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} {}", key.number, key.channel,
+                   key.number && key.number <= channel->last_number ? "has been retired" : "does not exist");
+}
+
 Status ApplyCommand(ApplyContext& context, const PublishReleaseCommand& command) {
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", command.channel));
   if (command.unfinished_file_timeout < Duration() || command.unfinished_file_timeout > kMaxUnfinishedFileTimeout) {
     return MakeError(ErrorCode::kInvalidArgument, "the timeout for unfinished files must be 0 to {:g} s, not {:g} s",
                      ConvertToSeconds(kMaxUnfinishedFileTimeout), ConvertToSeconds(command.unfinished_file_timeout));
   }
+  PendingPublish publish{.request_id = command.request_id,
+                         .channel = command.channel,
+                         .unfinished_file_timeout = command.unfinished_file_timeout,
+                         .allows_unfinished_snapshots = command.allows_unfinished_snapshots,
+                         .is_candidate = command.is_candidate,
+                         .only_paths = command.only_paths};
+  if (!command.only_paths.empty()) {
+    ROWAN_RETURN_IF_ERROR(ValidatePartialPaths(command));
+    ROWAN_RETURN_IF_ERROR(ResolvePartialSources(context.state, publish));
+    return EnqueuePublish(context, std::move(publish));
+  }
   Result<std::vector<SnapshotSource>> sources = ResolveSources(
       context.state, command.sources.empty() ? GetDefaultSources(context.state, command.channel) : command.sources);
   if (!sources.ok() && command.sources.empty()) {
     return MakeError(sources.code(), "{}; name the volumes of channel {:?}", sources.status(), command.channel);
   }
-  ROWAN_RETURN_IF_ERROR(sources);
-  return EnqueuePublish(context, {.request_id = command.request_id,
-                                  .channel = command.channel,
-                                  .sources = *std::move(sources),
-                                  .unfinished_file_timeout = command.unfinished_file_timeout,
-                                  .allows_unfinished_snapshots = command.allows_unfinished_snapshots,
-                                  .is_candidate = command.is_candidate});
+  ROWAN_ASSIGN_OR_RETURN(publish.sources, std::move(sources));
+  return EnqueuePublish(context, std::move(publish));
 }
 
 Status ApplyCommand(ApplyContext& context, const RollBackReleaseCommand& command) {
@@ -233,11 +283,13 @@ Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command)
   SnapshotCleanup& cleanup = context.state.snapshot_cleanups[command.attempt];
   cleanup = {.channel = publish.channel};
   for (const SnapshotSource& source : publish.sources) cleanup.volumes.push_back(source.volume.id);
-  if (command.error.ok()) {
+  const Status error =
+      command.error.ok() && publish.base_number ? ResolvePartialSources(context.state, found->second) : command.error;
+  if (error.ok()) {
     found->second.attempt = context.index;
     return {};
   }
-  context.RecordOutcome(publish.request_id, {command.error});
+  context.RecordOutcome(publish.request_id, {error});
   context.state.pending_publishes.erase(found);
   UpdateChannel(context, publish.channel);
   return {};
@@ -247,6 +299,12 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) 
   const auto found = FindAttempt(context.state, command.attempt);
   if (found == context.state.pending_publishes.end() || found->second.sources.size() != command.snapshots.size()) {
     return MakeError(ErrorCode::kConflict);
+  }
+  // Once a partial release has its number, nothing but a later release can replace its base.
+  if (const ChannelRecord& channel = context.state.channels.at(found->second.channel);
+      found->second.base_number &&
+      (found->second.base_number != channel.GetCurrentNumber() || channel.HasStagingRelease())) {
+    return ApplyCommand(context, AbandonAttemptCommand{command.attempt});
   }
   const PendingPublish publish = std::move(context.state.pending_publishes.extract(found).mapped());
   ChannelRecord& channel = context.state.channels.at(publish.channel);
@@ -260,7 +318,8 @@ Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) 
                                            .attempt = command.attempt,
                                            .publisher = publish.publisher,
                                            .rollback_source = publish.rollback_source,
-                                           .is_candidate = publish.is_candidate};
+                                           .is_candidate = publish.is_candidate,
+                                           .base_number = publish.base_number};
   context.RecordOutcome(publish.request_id, {.release = {publish.channel, channel.last_number}});
   UpdateChannel(context, publish.channel);
   return {};
@@ -291,6 +350,10 @@ Status ApplyCommand(ApplyContext& context, const ActivateCandidateCommand& comma
   }
   if (channel.IsObsolete(command.number)) return make_error(ErrorCode::kConflict, "it has been withdrawn");
   if (record->state == ReleaseState::kStaging) return make_error(ErrorCode::kBusy, "the sites are still staging it");
+  if (record->base_number && (record->base_number != channel.GetCurrentNumber() || channel.HasStagingRelease())) {
+    return make_error(ErrorCode::kConflict,
+                      fmt::format("it adds to release {}, which is no longer current", record->base_number));
+  }
   MakeCurrent(context, *record);
   UpdateChannel(context, command.channel);
   return {};

@@ -78,7 +78,55 @@ void AbandonCreation(ApplyContext& context, VolumeRecord& record, const Status& 
   context.RecordOutcome(record.creation.request_id, {reason});
 }
 
+// Gives `record` an id.
+Status AddVolume(ApplyContext& context, VolumeRecord record) {
+  CatalogState& state = context.state;
+  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(state, record.info.name));
+  if (state.volumes.size() >= kMaxVolumes) {
+    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} volumes, including deleted ones", kMaxVolumes);
+  }
+  VolumeId id(context.entry.random_value);
+  while (!id || state.volumes.contains(id)) ++id;
+  record.creation_time = context.entry.time;
+  context.outcome.volume = state.volume_names[record.info.name] = record.info.id = id;
+  state.volumes[id] = std::move(record);
+  return {};
+}
+
+Result<Version> FindReleasedSnapshot(CatalogState& state, ReleaseKey key, const VolumeInfo& volume) {
+  if (const auto channel = state.channels.find(key.channel); !key.number && channel != state.channels.end()) {
+    key.number = channel->second.GetCurrentNumber();
+    if (!key.number) return MakeError(ErrorCode::kNotFound, "channel {:?} has no current release", key.channel);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* record, FindRelease(state, key));
+  for (const ReleasedVolume& released : record->release.volumes) {
+    if (released.view.volume == volume.id) return released.view.snapshot;
+  }
+  return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} does not have volume {:?}", key.number,
+                   key.channel, volume.name);
+}
+
+// A clone reads the records of its source on their shard.
+Status CheckSharesNoRecords(const CatalogState& state, const VolumeRecord& record) {
+  if (record.origin) {
+    return MakeError(ErrorCode::kBusy, "volume {:?} is a clone, and must stay on the shard of its source",
+                     record.info.name);
+  }
+  const std::vector<VolumeId> clones = ListClones(state, record.info.id);
+  if (clones.empty()) return {};
+  return MakeError(ErrorCode::kBusy, "volume {:?} must stay on the shard of its clone {:?}, until that is purged",
+                   record.info.name, state.volumes.at(clones.front()).info.name);
+}
+
 }  // namespace
+
+std::vector<VolumeId> ListClones(const CatalogState& state, VolumeId source) {
+  std::vector<VolumeId> clones;
+  for (const auto& [id, record] : state.volumes) {
+    if (record.origin && record.origin->source == source) clones.push_back(id);
+  }
+  return clones;
+}
 
 bool HasLiveMajority(const Topology& topology, const GroupInfo& group) {
   const size_t live_count = std::ranges::count_if(
@@ -96,20 +144,26 @@ Result<VolumeInfo> FindActiveVolume(const CatalogState& state, const std::string
 }
 
 Status ApplyCommand(ApplyContext& context, const CreateVolumeCommand& command) {
-  CatalogState& state = context.state;
-  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(state, command.name));
-  if (state.volumes.size() >= kMaxVolumes) {
-    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} volumes, including deleted ones", kMaxVolumes);
-  }
-  VolumeId id(context.entry.random_value);
-  while (!id || state.volumes.contains(id)) ++id;
-  VolumeInfo info{id, command.name, SelectShard(state), command.block_size_bytes != 0};
+  VolumeInfo info{VolumeId(), command.name, SelectShard(context.state), command.block_size_bytes != 0};
   info.redundancy = command.redundancy.value_or(Redundancy::kCopies);
-  state.volumes[id] = {
-      .info = info, .creation = ConvertFields<VolumeCreation>(command), .creation_time = context.entry.time};
-  state.volume_names[command.name] = id;
-  context.outcome.volume = id;
-  return {};
+  return AddVolume(context, {.info = info, .creation = ConvertFields<VolumeCreation>(command)});
+}
+
+Status ApplyCommand(ApplyContext& context, const CloneVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo source, FindActiveVolume(context.state, command.source_name));
+  ROWAN_RETURN_IF_ERROR(CheckNotMoving(context.state, source.id));
+  CloneOrigin origin{source.id, command.snapshot_name};
+  if (!command.snapshot_name.empty()) ROWAN_RETURN_IF_ERROR(ValidateName("snapshot", command.snapshot_name));
+  if (!command.channel_name.empty()) {
+    if (!command.snapshot_name.empty())
+      return MakeError(ErrorCode::kInvalidArgument, "name a snapshot or a release, not both");
+    ROWAN_ASSIGN_OR_RETURN(origin.snapshot,
+                           FindReleasedSnapshot(context.state, {command.channel_name, command.release_number}, source));
+  }
+  VolumeInfo info{VolumeId(), command.name, source.group, source.is_block};
+  info.redundancy = source.redundancy;
+  return AddVolume(context,
+                   {.info = info, .creation = {command.request_id, command.name}, .origin = std::move(origin)});
 }
 
 Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& command) {
@@ -208,6 +262,7 @@ Status ApplyCommand(ApplyContext& context, const MoveVolumeCommand& command) {
   }
   ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume.id));
   ROWAN_RETURN_IF_ERROR(CheckNotBeingPublished(state, volume));
+  ROWAN_RETURN_IF_ERROR(CheckSharesNoRecords(state, record));
   record.move_target = command.target;
   record.move_id = context.index;
   return {};
@@ -236,7 +291,9 @@ Status ApplyCommand(ApplyContext& context, const BeginVolumePurgeCommand& comman
 }
 
 Status ApplyCommand(ApplyContext& context, const FinishVolumePurgeCommand& command) {
-  if (FindVolumeInPhase(context.state, command.volume, VolumePhase::kPurging) == nullptr) {
+  // The stores delete all objects of a volume that has no record.
+  if (FindVolumeInPhase(context.state, command.volume, VolumePhase::kPurging) == nullptr ||
+      !ListClones(context.state, command.volume).empty()) {
     return MakeError(ErrorCode::kConflict);
   }
   context.state.volumes.erase(command.volume);

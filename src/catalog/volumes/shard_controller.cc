@@ -6,6 +6,7 @@
 #include "catalog/service/keyed_tasks.h"
 #include "catalog/volumes/name_reuse.h"
 #include "cluster/clock_poll.h"
+#include "rpc/schema/clone.h"
 #include "rpc/schema/move_space.h"
 #include "rpc/schema/volume_move.h"
 #include "runtime/synchronization.h"
@@ -17,6 +18,7 @@ constexpr Duration kShardCallTimeout = 2s;
 // The volume is unavailable from its freeze until the catalog has learned of the move.
 constexpr Duration kMovePollInterval = 20ms;
 constexpr Duration kPurgeCheckInterval = 1min;
+constexpr Duration kClonePollInterval = 1s;
 // It also delays the next task of a volume that is restored meanwhile.
 constexpr Duration kClockPollInterval = 1s;
 
@@ -55,10 +57,15 @@ Task<> CreateVolume(CatalogReplica& replica, const NodeMonitor& monitor, VolumeR
     if (status.ok()) break;
   }
   const VolumeCreation& creation = record.creation;
-  const Status status = co_await CallUntilAnswered(
-      replica,
-      CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes, creation.quota_bytes,
-                               creation.root_user_id, creation.root_group_id, creation.mirror_source});
+  const std::optional<CloneOrigin>& origin = record.origin;
+  Task<Status> call =
+      origin ? CallUntilAnswered(replica, CreateShardCloneRequest{record.info.group, origin->source, record.info.id,
+                                                                  origin->snapshot_name, origin->snapshot})
+             : CallUntilAnswered(replica,
+                                 CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes,
+                                                          creation.quota_bytes, creation.root_user_id,
+                                                          creation.root_group_id, creation.mirror_source});
+  const Status status = co_await call;
   std::ignore = co_await replica.ProposeUntilApplied(FinishVolumeCreationCommand{record.info.id, status});
 }
 
@@ -105,7 +112,14 @@ Task<> BeginPurge(CatalogReplica& replica, BeginVolumePurgeCommand command, Wall
 }
 
 Task<> PurgeVolume(CatalogReplica& replica, VolumeInfo volume) {
-  co_await DeleteUntilAbsent(replica, DeleteShardVolumeRequest{volume.group, volume.id});
+  // A purged volume gets no new clone. After each that goes, the shard can free more of it.
+  while (true) {
+    const size_t clone_count = ListClones(replica.state(), volume.id).size();
+    co_await DeleteUntilAbsent(replica, DeleteShardVolumeRequest{volume.group, volume.id});
+    if (clone_count == 0) break;
+    while (ListClones(replica.state(), volume.id).size() == clone_count)
+      co_await replica.runtime().Sleep(kClonePollInterval);
+  }
   std::ignore = co_await replica.ProposeUntilApplied(FinishVolumePurgeCommand{volume.id});
   LogInfo("purged volume {:?}", volume.name);
 }

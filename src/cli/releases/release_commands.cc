@@ -95,11 +95,12 @@ Status CheckFeatureVersion5(AdminClient& admin, std::string_view feature) {
 
 struct PublishArguments {
   std::string channel;
-  std::vector<VolumeReference> volumes;
+  std::vector<std::string> volumes;
   std::vector<std::string> dropped_volumes;
   Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
   bool allows_unfinished_snapshots = false;
   bool is_candidate = false;
+  bool is_partial = false;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", channel, "The channel; created if necessary");
@@ -111,6 +112,7 @@ struct PublishArguments {
                          "How long to wait for files that are still being written (default 30)");
     command.AddFlag("--allow-unfinished", allows_unfinished_snapshots,
                     "Publish each VOLUME@SNAPSHOT even if it contains unfinished files");
+    command.AddFlag("--only", is_partial, "Each argument is a VOLUME:PATH; all else stays as in the current release");
     command.AddFlag("--candidate", is_candidate, "Stage it for test jobs; `release activate` makes it current");
   }
 };
@@ -118,14 +120,28 @@ struct PublishArguments {
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   if (arguments.is_candidate) ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--candidate"));
+  if (arguments.is_partial) {
+    if (arguments.volumes.empty())
+      return MakeError(ErrorCode::kInvalidArgument, "--only needs at least one VOLUME:PATH");
+    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--only"));
+  }
   PublishReleaseRequest request{.request_id = admin->CreateRequestId(),
                                 .channel = arguments.channel,
                                 .unfinished_file_timeout = arguments.unfinished_file_timeout,
                                 .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
                                 .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()},
                                 .is_candidate = arguments.is_candidate};
-  for (const VolumeReference& volume : arguments.volumes) {
-    request.sources.push_back({volume.volume_name, volume.snapshot_name});
+  for (const std::string& text : arguments.volumes) {
+    ROWAN_ASSIGN_OR_RETURN(const VolumeLocation location, ParseVolumeLocation(text));
+    const auto& [volume_name, snapshot_name] = location.reference;
+    if (!arguments.is_partial) {
+      if (location.path) return MakeError(ErrorCode::kInvalidArgument, "{:?} has a path, which needs --only", text);
+      request.sources.push_back({volume_name, snapshot_name});
+    } else if (location.path.value_or("").empty() || !snapshot_name.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "--only takes VOLUME:PATH of a live volume, not {:?}", text);
+    } else {
+      request.only_paths.push_back({volume_name, *location.path});
+    }
   }
   ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
   return FollowPublish(options, *admin, request.request_id, arguments.channel, arguments.is_candidate);

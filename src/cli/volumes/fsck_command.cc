@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/affected_files.h"
+#include "admin/clone_sources.h"
 #include "admin/object_checker.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
@@ -132,7 +133,9 @@ Result<VolumeCheckReport> CheckObjects(AdminClient& admin, ObjectChecker& checke
   }
 }
 
-void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
+// `readers` are the selected volumes that may use the objects of `volume`: itself, and its clones of any generation.
+void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume,
+                 const std::vector<VolumeInfo>& readers, FsckReport& report) {
   const Status map_status = CheckMap(admin, volume, report);
   const Result<VolumeCheckReport> result = CheckObjects(admin, checker, volume);
   if (const Status status = result.ok() ? map_status : result.status(); !status.ok()) {
@@ -147,16 +150,28 @@ void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& v
   }
   report.AddVolume(volume.name, *result);
   if (result->lost_objects.empty()) return;
-  const Status status = ListAffectedFiles(admin, volume, result->lost_objects, report.affected_files);
-  if (!status.ok()) report.problems.push_back(fmt::format("cannot list the files of {:?}: {}", volume.name, status));
+  for (const VolumeInfo& reader : readers) {
+    const Status status = ListAffectedFiles(admin, reader, result->lost_objects, report.affected_files);
+    if (!status.ok()) report.problems.push_back(fmt::format("cannot list the files of {:?}: {}", reader.name, status));
+  }
 }
 
 Status RunFsck(const GlobalOptions& options, const FsckArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, SelectVolumes(*admin, arguments.volume_names));
+  ROWAN_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, SelectVolumes(*admin, arguments.volume_names));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<CloneOverview> clones, ListClones(*admin));
+  std::map<VolumeId, std::vector<VolumeInfo>> readers;
+  for (const VolumeInfo& volume : volumes) readers[volume.id] = {volume};
+  for (const VolumeInfo& volume : std::vector(volumes)) {
+    for (CloneOverview& ancestor : ListAncestors(clones, volume.id)) {
+      if (!ancestor.is_source_active) ancestor.source.name += " (deleted)";
+      if (!readers.contains(ancestor.source.id)) volumes.push_back(ancestor.source);
+      readers[ancestor.source.id].push_back(volume);
+    }
+  }
   ObjectChecker checker(*admin, /*verifies_checksums=*/!arguments.is_quick);
   FsckReport report;
-  for (const VolumeInfo& volume : volumes) CheckVolume(*admin, checker, volume, report);
+  for (const VolumeInfo& volume : volumes) CheckVolume(*admin, checker, volume, readers[volume.id], report);
   for (const auto& [name, failure] : checker.store_failures()) {
     report.problems.push_back(fmt::format("{} did not answer: {}", name, failure));
   }

@@ -1,16 +1,20 @@
+#include <absl/strings/numbers.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
+#include "admin/clone_sources.h"
 #include "cli/access/audit_command.h"
 #include "cli/backup/backup_status.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
+#include "cli/common/volume_reference.h"
 #include "cli/volumes/quota_command.h"
 #include "cli/volumes/volume_space.h"
 #include "monitor/space_json.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/clone.h"
 #include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/mirror.h"
 #include "rpc/schema/move_space.h"
@@ -78,6 +82,44 @@ Status RunCreate(const GlobalOptions& options, const CreateArguments& arguments)
   return {};
 }
 
+struct CloneArguments {
+  VolumeReference source;
+  std::string name;
+  std::optional<std::string> release;
+
+  void Declare(Command& command) {
+    command.AddParameter("SOURCE", source, "VOLUME as it is now, or VOLUME@SNAPSHOT");
+    command.AddParameter("NAME", name, "The new volume");
+    command.AddParameter("--release CHANNEL[:NUMBER]", release,
+                         "Clone SOURCE as it is in that release (default: the current one)");
+  }
+};
+
+Status RunClone(const GlobalOptions& options, const CloneArguments& arguments) {
+  CloneVolumeRequest request{.name = arguments.name,
+                             .source_name = arguments.source.volume_name,
+                             .snapshot_name = arguments.source.snapshot_name};
+  if (const std::optional<std::string>& release = arguments.release) {
+    const size_t colon_index = release->find(':');
+    request.channel_name = release->substr(0, colon_index);
+    uint64_t number = 0;
+    if (request.channel_name.empty() ||
+        (colon_index != std::string::npos &&
+         (!absl::SimpleAtoi(release->substr(colon_index + 1), &number) || number == 0))) {
+      return MakeError(ErrorCode::kInvalidArgument, "--release: {:?} is not CHANNEL or CHANNEL:NUMBER", *release);
+    }
+    request.release_number = ReleaseNumber(number);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion5, "`volume clone`"));
+  request.request_id = admin->CreateRequestId();
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->CallCatalog(request));
+  PrintResult(options, ConvertToJson(volume),
+              fmt::format("Created {} volume {} as a clone of {}.", GetTypeName(volume), volume.name,
+                          arguments.source.ToString()));
+  return {};
+}
+
 struct ListArguments {
   bool lists_deleted = false;
 
@@ -139,6 +181,11 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
               {"Type", GetTypeName(volume)},
               {"Shard", GetGroupName(volume.group)},
               {"Redundancy", std::string(GetRedundancyName(volume.redundancy))}};
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<CloneOverview> clones, ListClones(*admin));
+  if (const auto clone = std::ranges::find(clones, volume.id, &CloneOverview::clone); clone != clones.end()) {
+    json["clone_of"] = {{"name", clone->source.name}, {"deleted", !clone->is_source_active}};
+    table.push_back({"Clone of", clone->source.name + (clone->is_source_active ? "" : " (deleted)")});
+  }
   if (volume.is_block) {
     ROWAN_ASSIGN_OR_RETURN(const Attributes device, admin->RunVolumeQuery(volume, GetAttributesQuery{kRootInode}));
     json["size_bytes"] = device.size;
@@ -437,6 +484,7 @@ Status RunRestore(const GlobalOptions& options, const RestoreArguments& argument
 void AddVolumeCommands(Command& root) {
   Command& group = root.AddGroup("volume", "Manage volumes");
   group.AddCommand("create", "Create a file or block volume", RunCreate);
+  group.AddCommand("clone", "Create a writable copy of a volume, snapshot or release that shares its data", RunClone);
   group.AddCommand("list", "List the volumes, with their space and quotas", RunList);
   group.AddCommand("show", "Show a volume's size and usage", RunShow);
   AddUsageCommand(group);

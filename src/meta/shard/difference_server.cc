@@ -33,7 +33,7 @@ std::shared_ptr<DifferenceServer::Source> DifferenceServer::GetSource(const Read
     expiry_timer_.emplace(runtime_, runtime_.Now() + DifferencePageCache::kLifetime, [this] { sources_.clear(); });
   }
   std::shared_ptr<Source>& source = sources_[request.volume];
-  const auto has_snapshot = [&](Version snapshot) { return !snapshot || source->history.snapshots.contains(snapshot); };
+  const auto has_snapshot = [&](Version snapshot) { return !snapshot || source->history.HasSnapshot(snapshot); };
   if (source == nullptr || source->history.last_frozen_snapshot != history.last_frozen_snapshot ||
       !has_snapshot(request.base_snapshot) || !has_snapshot(request.target_snapshot)) {
     // The store has the exact values of every snapshot, without a flush of the record cache (volume_map.h).

@@ -2,6 +2,8 @@
 
 #include "cluster/clock_poll.h"
 #include "meta/shard/request_log.h"
+#include "meta/snapshots/composite_builder.h"
+#include "rpc/schema/clone.h"
 #include "rpc/schema/revision.h"
 #include "rpc/schema/transaction_support.h"
 
@@ -77,6 +79,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleProposal<AttachRequest, AttachCommand>);
   server.Register(this, &ShardService::HandleProposal<SetFenceRequest, SetFenceCommand>);
   server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest, CreateShardVolumeCommand>);
+  server.Register(this, &ShardService::HandleProposal<CreateShardCloneRequest, CreateShardCloneCommand>);
   server.Register(this, &ShardService::HandleProposal<DeleteShardVolumeRequest, DeleteShardVolumeCommand>);
   server.Register(this, &ShardService::HandleQuotaChange<ResizeShardVolumeRequest, ResizeShardVolumeCommand>);
   server.Register(this, &ShardService::HandleQuotaChange<SetUserQuotaRequest, SetUserQuotaCommand>);
@@ -107,6 +110,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
         co_return shard_.state().queries().GetRevision(request.volume);
       });
   ServeClockPolls(context_);
+  tasks_.Spawn(RunCompositeBuilder(context_, shard_));
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -204,6 +208,13 @@ Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request re
     // A hold begins only when no file is open for writing.
     if (request.hold_id == 0 && !request.source_snapshot) {
       co_return co_await ProposeCut(ConvertFields<Command>(request), InodeId());
+    }
+  }
+  if constexpr (std::is_same_v<Request, CreateShardCloneRequest>) {
+    if (request.snapshot_name.empty() && !request.snapshot) {
+      const std::shared_ptr<CutCoordinator> cuts = leadership_->cuts;
+      co_return co_await cuts->RunCut(request.volume, InodeId(),
+                                      shard_.ProposeInTerm(leadership_->term, ConvertFields<Command>(request)));
     }
   }
   if constexpr (std::is_same_v<Request, AcceptUnfinishedRequest>) {

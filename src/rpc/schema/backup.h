@@ -61,6 +61,8 @@ struct BackupStatus {
   std::optional<MirroredSettings> settings;  // In place of `recovery_commands`.
   // Of a mirror: for each snapshot name, the source's version that it is a copy of, or Version() for its own.
   std::map<std::string, Version> snapshot_sources;
+  // Those of partial releases. The volume never had their content, so a mirror must not show it.
+  std::vector<Version> composite_snapshots;
 };
 
 // A fresh read.

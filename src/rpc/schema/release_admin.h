@@ -17,6 +17,12 @@ struct PublishSource {
   std::string snapshot_name;  // Empty for the live volume.
 };
 
+struct PublishPath {
+  using Format = FrozenValueFormat;
+  std::string volume_name;
+  std::string path;  // From the volume's root.
+};
+
 // Starts a publish, which then completes without the caller; follow it with GetPublishStatusRequest. It creates the
 // channel if necessary. The publishes of one channel take their snapshots, and their numbers, in the order of arrival.
 struct PublishReleaseRequest {
@@ -34,9 +40,11 @@ struct PublishReleaseRequest {
   bool allows_unfinished_snapshots = false;  // Whether a named snapshot may contain unfinished files (I17).
   // The channel's volumes that the release may lack. Never in the log: see catalog/releases/publish_policy.h.
   std::set<std::string> dropped_volumes;
-  // The release is staged and readable by its number, but only an ActivateCandidateRequest makes it current. An older
-  // leader ignores this field, so the sender must check for feature version 5.
+  // An older leader ignores the next two fields, so the sender must check for feature version 5.
+  // The release is staged and readable by its number, but only an ActivateCandidateRequest makes it current.
   bool is_candidate = false;
+  // In place of `sources`: the release is the current one, with these paths as they are in the live volumes.
+  std::vector<PublishPath> only_paths;
 };
 
 // Starts a publish of an earlier release's content, under a new number (I10).

@@ -28,7 +28,8 @@ struct CreateShardVolumeRequest {
   VolumeId mirror_source;  // If set, the volume is a mirror of that volume of another cluster (mirror.h).
 };
 
-// The volume is gone at once; its records and objects are reclaimed in the background.
+// The volume is gone at once; its records and objects are reclaimed in the background. While it has clones, it stays,
+// and gives up only what they do not inherit.
 struct DeleteShardVolumeRequest {
   static constexpr Method kMethod{311, "DeleteShardVolume", Role::kServer};
   using Response = Empty;
@@ -58,6 +59,9 @@ struct HoldVolumeRequest {
   VolumeId volume;
   uint64_t hold_id = 0;  // Increases from one hold to the next.
   Duration timeout{};
+
+  static constexpr size_t kBaseFieldCount = 4;
+  bool allows_unfinished_files = false;  // For a partial release, which checks its own paths. Feature version 5.
 };
 
 // Ends the hold `hold_id`, if it still lasts, and keeps it from beginning later.
@@ -140,6 +144,9 @@ struct RecordChange {
 struct DifferencePage {
   std::vector<RecordChange> changes;
   std::string next_cursor;  // Empty after the last page.
+
+  static constexpr size_t kBaseFieldCount = 2;
+  std::vector<VolumeId> ancestors;  // Of a clone, whose extents name them by their index.
 };
 
 // Pages through what turns `base_snapshot` (Version() for an empty volume) into `target_snapshot`, in time proportional

@@ -65,7 +65,7 @@ std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume) {
         return other != nullptr && other->CountSharedBytes(extent) > 0;
       };
       if (extent.generation != kLostObjectGeneration || std::ranges::any_of(neighbors, shares_extent)) continue;
-      unshared_bytes[extent.GetSource(volume.map.volume()).object] += extent.length;
+      unshared_bytes[extent.GetSource(volume.map.lineage()).object] += extent.length;
     }
   }
   std::set<ObjectId> placeholders;

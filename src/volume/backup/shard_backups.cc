@@ -77,6 +77,9 @@ Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& r
   }
   status.is_demoted = state.is_demoted;
   status.last_inode = volume->header.last_inode;
+  for (const auto& [version, composite] : volume->header.map.history.composites) {
+    status.composite_snapshots.push_back(version);
+  }
   return status;
 }
 

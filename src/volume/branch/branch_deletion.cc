@@ -14,7 +14,7 @@ size_t DeleteRecord(LiveVolume& volume, const Branch& branch, const RecordKey& k
   size_t extent_count = 0;
   if (key.kind == RecordKind::kChunk) {
     Cached<Chunk>& chunk = map.LoadStoredBranchRecord<Chunk>(branch, key.inode, key.index);
-    for (const ChunkExtent& extent : chunk->extents) map.objects().RemoveReference(extent.GetSource(map.volume()));
+    for (const ChunkExtent& extent : chunk->extents) map.objects().RemoveReference(extent.GetSource(map.lineage()));
     extent_count = chunk->extents.size();
     map.cache().Delete(chunk);
   } else if (key.kind == RecordKind::kInode) {

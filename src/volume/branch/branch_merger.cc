@@ -41,7 +41,7 @@ size_t BranchMerger::MergeChunk(const RecordKey& key) {
   const ByteRange range{key.index * kChunkBytes, kChunkBytes};
   std::vector<Extent> extents;
   for (const ChunkExtent& extent : volume_.map.Load<Chunk>(key.inode, key.index)->extents) {
-    extents.push_back({range.offset + extent.offset, extent.GetSource(volume_.map.volume())});
+    extents.push_back({range.offset + extent.offset, extent.GetSource(volume_.map.lineage())});
   }
   Cached<Inode>& live = LoadOrCreateLive(change);
   ExtentEditor editor(volume_, live.value);
@@ -70,6 +70,10 @@ void BranchMerger::MergeInode(const InodeChange& change) {
   Cached<Inode>& live = LoadOrCreateLive(change);
   // The branch has changed only the times of this directory, and another has removed it.
   if (!IsLinked(&live.value)) return;
+  if (!own->IsDirectory() || change.base == nullptr || change.IsRemoved() || change.IsMoved() ||
+      change.HasOwnPermissions()) {
+    changed_inodes_.push_back(change.id);
+  }
   if (change.IsRemoved()) return UnlinkStagedInode(context_, change.id);
 
   std::optional<std::string> old_value = volume_.map.CopyIfCovered(live);

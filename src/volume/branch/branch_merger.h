@@ -14,6 +14,8 @@ class BranchMerger {
 
   // `key` is that of a stored record of the branch. Returns the work done.
   size_t Merge(const RecordKey& key);
+  // For CommittedInodes.
+  std::vector<InodeId> TakeChangedInodes() { return std::move(changed_inodes_); }
 
  private:
   size_t MergeChunk(const RecordKey& key);
@@ -29,6 +31,7 @@ class BranchMerger {
   LiveVolume& volume_;
   CommitProgress& commit_;
   const Branch& branch_;
+  std::vector<InodeId> changed_inodes_;
 };
 
 }  // namespace rowan::volume

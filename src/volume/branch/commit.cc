@@ -4,6 +4,7 @@
 #include "volume/branch/branch_deletion.h"
 #include "volume/branch/branch_merger.h"
 #include "volume/branch/branch_validator.h"
+#include "volume/branch/commit_log.h"
 #include "volume/branch/transactions.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/snapshots.h"
@@ -65,8 +66,9 @@ bool Merge(const OperationContext& context, CommitProgress& commit, size_t budge
   const bool has_merged_records = commit.cursor == kEndRecordKey;
   BranchMerger merger(context, commit);
   VisitRecords(volume, commit, budget, [&](const RecordKey& key) { return merger.Merge(key); });
-  if (commit.cursor != kEndRecordKey) return false;
   const OpenTransaction& transaction = volume.header.transactions.open_transactions.at(commit.tag);
+  LogCommittedInodes(volume, {transaction.id, transaction.request_version, merger.TakeChangedInodes()});
+  if (commit.cursor != kEndRecordKey) return false;
   uint64_t& index = commit.merged_audit_record_count;
   if (!has_merged_records && transaction.audit_record_count > budget) return false;
   for (; budget > 0 && index < transaction.audit_record_count; --budget) {

@@ -2,6 +2,7 @@
 
 #include "volume/branch/branch_deletion.h"
 #include "volume/branch/commit.h"
+#include "volume/branch/composite_snapshots.h"
 #include "volume/shard/live_shard.h"
 
 namespace rowan::volume {
@@ -48,6 +49,20 @@ std::optional<std::vector<InodeId>> ShardTransactions::ListClaimedInodes(VolumeI
     inodes.push_back(RemoveBranchTag(key.inode));
   }
   return inodes;
+}
+
+Result<std::vector<Version>> ShardTransactions::GetCompositeInputs(VolumeId id, Version composite) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(id));
+  ROWAN_ASSIGN_OR_RETURN(const CompositeSnapshot* snapshot, FindComposite(*volume, composite));
+  return snapshot->inputs;
+}
+
+Status ShardTransactions::ReadCompositeInputs(VolumeId id, Version composite,
+                                              const std::function<void(RecordHistory&)>& read) {
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<Version> inputs, GetCompositeInputs(id, composite));
+  if (inputs.empty()) return MakeError(ErrorCode::kUnavailable, "another leader has completed snapshot {}", composite);
+  read(shard_.volumes.at(id).map.history());
+  return {};
 }
 
 }  // namespace rowan::volume

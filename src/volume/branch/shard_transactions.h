@@ -1,6 +1,8 @@
-// What a shard's leader reads in order to propose the steps of commits. The conventions are those of ShardQueries.
+// What a shard's leader reads in order to propose the steps of commits and of composite snapshots. The conventions are
+// those of ShardQueries.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -15,6 +17,7 @@ struct NextCommitStep {
 };
 
 struct LiveShard;
+class RecordHistory;
 
 class ShardTransactions {
  public:
@@ -28,6 +31,11 @@ class ShardTransactions {
   // Returns up to `max_count` of the live inodes that the commit of the branch `tag` may change or create, or nothing
   // if the shard has no such branch.
   std::optional<std::vector<InodeId>> ListClaimedInodes(VolumeId id, BranchTag tag, size_t max_count);
+
+  // Returns CompositeSnapshot::inputs, or kConflict if `composite` has been deleted.
+  Result<std::vector<Version>> GetCompositeInputs(VolumeId id, Version composite);
+  // Calls `read` if those inputs still exist.
+  Status ReadCompositeInputs(VolumeId id, Version composite, const std::function<void(RecordHistory&)>& read);
 
  private:
   LiveShard& shard_;

@@ -11,28 +11,34 @@ namespace {
 constexpr size_t kMaxSearchSteps = 8;
 
 static_assert(sizeof(ChunkExtent) == 32 && std::endian::native == std::endian::little);
+static_assert(kMaxObjectBytes == 1 << 22 && kMaxAncestorCount < 1 << 10, "see the bit fields of ChunkExtent");
 
 bool HaveSameSource(const ChunkExtent& left, const ChunkExtent& right) {
-  return left.sequence == right.sequence && left.generation == right.generation && left.placement == right.placement &&
+  return left.sequence == right.sequence && left.owner_index == right.owner_index &&
+         left.generation == right.generation && left.placement == right.placement &&
          left.object_offset - left.offset == right.object_offset - right.offset;
 }
 
 }  // namespace
 
-ChunkExtent ChunkExtent::Create(uint32_t offset, const ObjectRange& source) {
+ChunkExtent ChunkExtent::Create(const Lineage& lineage, uint32_t offset, const ObjectRange& source) {
   const ObjectId& object = source.object;
-  return {
-      offset,         source.length, source.offset, static_cast<uint32_t>(object.placement.value()), object.generation,
-      object.sequence};
+  return {offset,
+          source.length,
+          source.offset,
+          lineage.FindIndex(object.volume),
+          static_cast<uint32_t>(object.placement.value()),
+          object.generation,
+          object.sequence};
 }
 
-ChunkExtent ChunkExtent::CreateClipped(uint64_t chunk_index, const Extent& extent) {
+ChunkExtent ChunkExtent::CreateClipped(const Lineage& lineage, uint64_t chunk_index, const Extent& extent) {
   const uint64_t chunk_offset = chunk_index * kChunkBytes;
   const uint64_t first_offset = std::max(extent.file_offset, chunk_offset);
   ObjectRange source = extent.source;
   source.offset += first_offset - extent.file_offset;
   source.length = std::min(extent.GetEndOffset(), chunk_offset + kChunkBytes) - first_offset;
-  return Create(first_offset - chunk_offset, source);
+  return Create(lineage, first_offset - chunk_offset, source);
 }
 
 ChunkExtent ChunkExtent::Clip(uint32_t begin, uint32_t end) const {

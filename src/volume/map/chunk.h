@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -28,20 +29,33 @@ inline bool HaveSameSource(const Extent& left, const Extent& right) {
          left.file_offset - left.source.offset == right.file_offset - right.source.offset;
 }
 
+inline constexpr size_t kMaxAncestorCount = 1023;
+
+// The volumes whose objects the extents of `volume` may name: its ancestors, the oldest first, and then itself. A clone
+// extends the lineage of its source, so an inherited extent keeps its index.
+struct Lineage {
+  VolumeId GetOwner(uint32_t index) const { return index < ancestors.size() ? ancestors[index] : volume; }
+  uint32_t FindIndex(VolumeId owner) const { return std::ranges::find(ancestors, owner) - ancestors.begin(); }
+
+  VolumeId volume;
+  std::span<const VolumeId> ancestors;
+};
+
 // Stored as these 32 bytes, because a random write re-encodes its whole chunk.
 struct ChunkExtent {
   uint32_t offset = 0;  // Within the chunk.
   uint32_t length = 0;
-  uint32_t object_offset = 0;
+  uint32_t object_offset : 22 = 0;
+  uint32_t owner_index : 10 = 0;  // In the Lineage.
   uint32_t placement = 0;
   Generation generation;
   uint64_t sequence = 0;
 
-  static ChunkExtent Create(uint32_t offset, const ObjectRange& source);
+  static ChunkExtent Create(const Lineage& lineage, uint32_t offset, const ObjectRange& source);
   // The part of `extent` in the chunk `chunk_index`, which it must overlap.
-  static ChunkExtent CreateClipped(uint64_t chunk_index, const Extent& extent);
-  ObjectRange GetSource(VolumeId volume) const {
-    return {{volume, generation, sequence, Placement(placement)}, object_offset, length};
+  static ChunkExtent CreateClipped(const Lineage& lineage, uint64_t chunk_index, const Extent& extent);
+  ObjectRange GetSource(const Lineage& lineage) const {
+    return {{lineage.GetOwner(owner_index), generation, sequence, Placement(placement)}, object_offset, length};
   }
   uint32_t GetEndOffset() const { return offset + length; }
   // The part between two offsets within the chunk. They must overlap the extent.

@@ -58,12 +58,12 @@ void ChunkHistory::RetainVersion(const Cached<Chunk>& live) {
 }
 
 void ChunkHistory::CountRemoval(const Cached<Chunk>& live, const ChunkExtent& extent) {
-  const Neighbors neighbors{FindPredecessor(live, extent.GetSource(history_.volume()).object)};
+  const Neighbors neighbors{FindPredecessor(live, extent.GetSource(history_.lineage()).object)};
   ChangeCount(extent, -neighbors.CountOwnBytes(extent));
 }
 
 void ChunkHistory::CountInsertion(const Cached<Chunk>& live, const ChunkExtent& extent) {
-  const Neighbors neighbors{FindPredecessor(live, extent.GetSource(history_.volume()).object)};
+  const Neighbors neighbors{FindPredecessor(live, extent.GetSource(history_.lineage()).object)};
   ChangeCount(extent, neighbors.CountOwnBytes(extent) - extent.length);
 }
 
@@ -79,13 +79,14 @@ void ChunkHistory::CountReplacement(const Cached<Chunk>& live, const Chunk& repl
 }
 
 void ChunkHistory::TouchReference(const Cached<Chunk>& live, const ObjectId& object) {
+  if (!objects_.IsCounted(object)) return;
   objects_.Load(object);
   // RetainVersion makes a covered chunk its own predecessor, without a scan of the history.
   if (!history_.IsCovered(live.stamp)) FindPredecessor(live, object);
 }
 
 const Chunk* ChunkHistory::FindPredecessor(const Cached<Chunk>& live, const ObjectId& object) {
-  if (IsBranchRecord(live)) return nullptr;
+  if (IsBranchRecord(live) || !objects_.IsCounted(object)) return nullptr;
   if (!history_.SharesReferences(history_.stamp()) || (history_.GetSnapshotCount() == 0 && !history_.HasSweeps()) ||
       objects_.Load(object).stamp == history_.stamp()) {
     return nullptr;
@@ -109,11 +110,11 @@ void ChunkHistory::CountDeletion(const ChunkVersion& version, bool is_dry_run) {
     if (earlier.empty()) earlier = ReadVersions(key, Version(), history_.FindSnapshotBefore(version.stamp));
     if (!earlier.empty() && history_.SharesReferences(earlier.back().end_stamp)) previous = earlier.back().chunk;
     const std::vector<ChunkVersion> later = ReadVersions(key, version.end_stamp, kMaxEndStamp, /*max_count=*/1);
-    next = later.empty() ? cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, key)).value : later.front().chunk;
+    next = later.empty() ? LoadLiveChunk(key) : later.front().chunk;
   }
   const auto change_count = [&](const ChunkExtent& extent, int64_t byte_count) {
     if (!is_dry_run) return ChangeCount(extent, byte_count);
-    if (byte_count != 0) objects_.Load(extent.GetSource(history_.volume()).object);
+    if (byte_count != 0) objects_.Load(extent.GetSource(history_.lineage()).object);
   };
   for (const ChunkExtent& extent : version.chunk.extents) {
     change_count(extent, -Neighbors{&previous, &next}.CountOwnBytes(extent));
@@ -142,7 +143,7 @@ bool ChunkHistory::Relocate(InodeId inode, std::span<const ExtentCopy> copies, u
   for (const auto& [index, chunk_copies] : copies_by_chunk) {
     const RecordKey key{RecordKind::kChunk, inode, index};
     const std::span<ChunkVersion> versions = LoadVersionsAfter(key, min_stamp);
-    const Chunk& live = cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, key)).value;
+    const Chunk& live = LoadLiveChunk(key);
     if (is_dry_run) continue;
     Neighbors neighbors;
     for (auto version = versions.begin(); version != versions.end(); ++version) {
@@ -162,11 +163,12 @@ bool ChunkHistory::RelocateVersion(ChunkVersion& version, Neighbors neighbors, s
   std::vector<ChunkExtent> parts;
   for (const auto& [original, copy] : copies) {
     parts.clear();
-    version.chunk.VisitSharedParts(ChunkExtent::CreateClipped(version.key.index, original),
+    version.chunk.VisitSharedParts(ChunkExtent::CreateClipped(history_.lineage(), version.key.index, original),
                                    [&](const ChunkExtent& part) { parts.push_back(part); });
     for (const ChunkExtent& part : parts) {
       const auto copy_offset = static_cast<uint32_t>(copy.offset + chunk_offset + part.offset - original.file_offset);
-      const ChunkExtent moved = ChunkExtent::Create(part.offset, {copy.object, copy_offset, part.length});
+      const ChunkExtent moved =
+          ChunkExtent::Create(history_.lineage(), part.offset, {copy.object, copy_offset, part.length});
       ChangeCount(moved, neighbors.CountOwnBytes(moved), object_size);
       objects_.LowerStamp(copy.object, version.stamp);
       ChangeCount(part, -neighbors.CountOwnBytes(part));
@@ -190,6 +192,10 @@ std::optional<std::span<const ChunkVersion>> ChunkHistory::PeekVersionsAfter(con
   const auto* recent = cache_.Peek<RecentVersions>(MakeKey(VolumeTable::kRecentVersions, key));
   if (recent == nullptr || recent->base_stamp > stamp) return std::nullopt;
   return std::span(recent->versions).last(recent->CountVersionsAfter(stamp));
+}
+
+const Chunk& ChunkHistory::LoadLiveChunk(const RecordKey& key) {
+  return cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, key), [&] { return history_.Read(key, Version()); }).value;
 }
 
 Cached<ChunkHistory::RecentVersions>& ChunkHistory::LoadRecentVersions(const RecordKey& key) {
@@ -227,7 +233,7 @@ std::vector<ChunkVersion> ChunkHistory::ReadVersions(const RecordKey& key, Versi
 }
 
 void ChunkHistory::ChangeCount(const ChunkExtent& extent, int64_t byte_count, uint32_t object_size) {
-  ObjectRange range = extent.GetSource(history_.volume());
+  ObjectRange range = extent.GetSource(history_.lineage());
   range.length = std::abs(byte_count);
   if (byte_count > 0) objects_.AddReference(range, object_size);
   if (byte_count < 0) objects_.RemoveReference(range);

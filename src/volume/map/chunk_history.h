@@ -82,6 +82,7 @@ class ChunkHistory {
   }
   // Returns the version that precedes `live`, or null if it cannot share a byte of `object` with it.
   const Chunk* FindPredecessor(const Cached<Chunk>& live, const ObjectId& object);
+  const Chunk& LoadLiveChunk(const RecordKey& key);
   Cached<RecentVersions>& LoadRecentVersions(const RecordKey& key);
   // Returns the cached versions of `key` whose end stamp exceeds `stamp`, after reading those that are missing.
   std::span<ChunkVersion> LoadVersionsAfter(const RecordKey& key, Version stamp);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "volume/map/composite_difference.h"
 #include "volume/map/map_reader.h"
 #include "volume/map/record_batch.h"
 
@@ -135,6 +136,9 @@ Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, 
                                           std::string_view encoded_cursor, size_t max_count,
                                           std::string_view end_cursor) {
   const Version older = std::min(base, target);
+  if (older && (history.IsComposite(base) || history.IsComposite(target))) {
+    return ReadCompositeDifferencePage(history, base, target, encoded_cursor, max_count);
+  }
   Cursor cursor{VolumeTable::kCreations, older + 1};
   if (!encoded_cursor.empty()) {
     cursor = Cursor::Decode(encoded_cursor);
@@ -146,8 +150,10 @@ Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, 
   }
   if (base == target) return DifferencePage();
   max_count = std::max<size_t>(max_count, 1);
-  return older ? ReadIndexedChanges(history, base, target, cursor, max_count)
-               : ReadWholeSnapshot(history, base, target, cursor, max_count, end_cursor);
+  DifferencePage page = older ? ReadIndexedChanges(history, base, target, cursor, max_count)
+                              : ReadWholeSnapshot(history, base, target, cursor, max_count, end_cursor);
+  page.ancestors = history.ancestors();
+  return page;
 }
 
 }  // namespace rowan::volume

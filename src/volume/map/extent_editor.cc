@@ -121,7 +121,7 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
   const bool replaces_extents = !chunk->FindExtents(begin, end).empty();
   if (extents.empty() && !replaces_extents) return;
   if (chunk.stamp == kInheritedStamp) {
-    for (const ChunkExtent& extent : chunk->extents) map.objects().AddReference(extent.GetSource(map.volume()));
+    for (const ChunkExtent& extent : chunk->extents) map.objects().AddReference(extent.GetSource(map.lineage()));
   }
   // Compaction leaves branches alone.
   const bool is_live = !GetBranchTag(file_.id());
@@ -132,7 +132,8 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
   std::optional<std::string> history_copy = map.CopyIfCovered(chunk);
   if (history_copy) map.chunk_history().RetainVersion(chunk);
   VolumeHeader& header = volume_.header;
-  header.fragmented_chunk_count -= is_live && chunk->extents.size() > kMaxUnfragmentedExtents;
+  header.fragmented_chunk_count -=
+      is_live && !map.history().IsInherited(chunk.stamp) && chunk->extents.size() > kMaxUnfragmentedExtents;
 
   const bool is_removed = file_.IsChunkRemoved(index, chunk.value);
   chunk->RemoveRange(is_removed ? 0 : begin, is_removed ? kChunkBytes : end, [&](const ChunkExtent& extent) {
@@ -142,7 +143,7 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
     ++work_count_;
   });
   for (const Extent& extent : extents) {
-    const ChunkExtent part = ChunkExtent::CreateClipped(index, extent);
+    const ChunkExtent part = ChunkExtent::CreateClipped(map.lineage(), index, extent);
     map.chunk_history().CountInsertion(chunk, part);
     chunk->InsertExtent(part);
     file_.mapped_bytes += part.length;

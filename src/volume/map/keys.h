@@ -33,7 +33,10 @@ enum class Table : char {
 enum class VolumeTable : char {
   kBranchAuditRecords = 'A',   // Base of the branch, record index.
   kBranchRecords = 'B',        // Base of the branch, RecordKey.
+  kCommittedInodes = 'C',      // Version.
+  kReplacedInherited = 'I',    // RecordKey. Only in a clone.
   kTransactionOutcomes = 'O',  // Index modulo kMaxTransactionOutcomes.
+  kOverrides = 'P',            // Composite snapshot, RecordKey.
   kTransactions = 'T',         // Transaction id.
   kAbsent = 'X',               // RecordKind. Only in RecordCache: the records of branches that have ended.
   kAllowances = 'a',           // User id of the owner, inode.
@@ -166,7 +169,7 @@ class KeyReader {
   std::string_view remaining_;
 };
 
-// For a key of VolumeTable::kLive or kBranchRecords.
+// For a key of a table whose last part is a RecordKey.
 inline RecordKey ReadTrailingRecordKey(std::string_view key) {
   return KeyReader(key.substr(key.size() - RecordKey::kEncodedSize)).ReadRecordKey();
 }

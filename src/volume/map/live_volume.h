@@ -129,6 +129,10 @@ struct LiveVolume {
       if (base != nullptr) uncharged_bytes = std::max(uncharged_bytes, base->attributes.allocated_bytes);
       if (inode.stamp == kInheritedStamp && base != nullptr && !base->removals.empty()) QueueRemovals(inode->id());
     }
+    if (!inode->removals.empty() && map.history().IsInherited(inode.stamp)) {
+      QueueRemovals(inode->id());
+      header.files_with_estimated_allocation.insert(inode->id());
+    }
     SetUnchargedBytes(inode.value, std::min(uncharged_bytes, allocated_bytes));
     if (inode->has_allowance) ReleaseEndedAllowance(inode.value);
     map.Save(inode, std::move(old_value));

@@ -41,13 +41,13 @@ void AppendExtent(std::vector<Extent>& extents, const Extent& extent) {
 }
 
 // Visits the extents of the chunk at `index`, clipped to `range`, which overlaps that chunk.
-void VisitExtents(VolumeId volume, const Chunk& chunk, uint64_t index, const ByteRange& range, auto visit) {
+void VisitExtents(const Lineage& lineage, const Chunk& chunk, uint64_t index, const ByteRange& range, auto visit) {
   const uint64_t chunk_offset = index * kChunkBytes;
   const uint32_t begin = std::max(range.offset, chunk_offset) - chunk_offset;
   const uint32_t end = std::min<uint64_t>(range.offset + range.length - chunk_offset, kChunkBytes);
   for (const ChunkExtent& extent : chunk.FindExtents(begin, end)) {
     const ChunkExtent part = extent.Clip(begin, end);
-    visit(Extent{chunk_offset + part.offset, part.GetSource(volume)});
+    visit(Extent{chunk_offset + part.offset, part.GetSource(lineage)});
   }
 }
 
@@ -110,7 +110,7 @@ std::vector<Extent> MapReader::ListExtents(const Inode& file, const ByteRange& r
   if (range.length == 0 || file.mapped_bytes == 0) return extents;
   for (uint64_t index = range.offset / kChunkBytes; index * kChunkBytes < range.offset + range.length; ++index) {
     if (const Chunk* chunk = FindChunk(file, index)) {
-      VisitExtents(map_.volume(), *chunk, index, range, [&](const Extent& extent) { AppendExtent(extents, extent); });
+      VisitExtents(map_.lineage(), *chunk, index, range, [&](const Extent& extent) { AppendExtent(extents, extent); });
     }
   }
   return extents;
@@ -139,7 +139,7 @@ size_t MapReader::CountExtents(const Inode& file, const ByteRange& range) {
   for (uint64_t index = range.offset / kChunkBytes;
        index * kChunkBytes < range.offset + range.length && count <= kMaxExtentsPerAnswer; ++index) {
     if (const Chunk* chunk = FindChunk(file, index)) {
-      VisitExtents(map_.volume(), *chunk, index, range, [&](const Extent&) { ++count; });
+      VisitExtents(map_.lineage(), *chunk, index, range, [&](const Extent&) { ++count; });
     }
   }
   return count;
@@ -280,7 +280,7 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
     }
     const Chunk* chunk = FindChunk(*file, record.key.index);
     if (chunk == nullptr) continue;
-    VisitExtents(map_.volume(), *chunk, record.key.index, searched_range, [&](const Extent& extent) {
+    VisitExtents(map_.lineage(), *chunk, record.key.index, searched_range, [&](const Extent& extent) {
       ++extent_count;
       const ByteRange blocks = ExpandToHoleBlocks({extent.file_offset, extent.source.length});
       const uint64_t begin = std::max(blocks.offset, range.offset);

@@ -11,6 +11,7 @@ int64_t GetGarbageBytes(const ObjectRecord& record) {
 }  // namespace
 
 void ObjectTable::AddReference(const ObjectRange& range, uint32_t object_size, ObjectRole role) {
+  if (!IsCounted(range.object)) return;
   const bool is_target = role == ObjectRole::kForwardTarget;
   Cached<ObjectRecord>& record = Load(range.object);
   if (!record.exists()) {
@@ -28,6 +29,7 @@ void ObjectTable::AddReference(const ObjectRange& range, uint32_t object_size, O
 }
 
 void ObjectTable::RemoveReference(const ObjectRange& range) {
+  if (!IsCounted(range.object)) return;
   Cached<ObjectRecord>& record = Load(range.object);
   if (record->referenced_bytes < range.length) {
     return static_cast<void>(ReportMissingRecord(cache_.store(), "object sequence", range.object.sequence));

@@ -2,6 +2,9 @@
 // object has a record exactly while that count is positive. Its stamp is at most that of any chunk that names it.
 //
 // A recoded object keeps its record and its count, but is dead on the stores. Its forward is a reference to the target.
+//
+// A clone does not count the objects of its ancestors, whose snapshots keep them. A replica has no such snapshots, so
+// there each object has one count for all volumes.
 #pragma once
 
 #include "rpc/schema/recoding.h"
@@ -36,6 +39,7 @@ struct ObjectTotals {
 class ObjectObserver {
  public:
   virtual ~ObjectObserver() = default;
+  virtual bool CountsInheritedObjects() const { return false; }
   virtual void HandleFirstReference(const ObjectId& object) = 0;
   virtual void HandleUnreferenced(const ObjectId& object, uint32_t size) = 0;
 };
@@ -46,7 +50,11 @@ class ObjectTable {
       : cache_(cache), history_(history), totals_(totals), observer_(observer) {}
 
   Cached<ObjectRecord>& Load(const ObjectId& object) {
-    return cache_.Load<ObjectRecord>(MakeVolumeKey(history_.volume(), VolumeTable::kObjects, object));
+    return cache_.Load<ObjectRecord>(
+        MakeVolumeKey(IsCounted(object) ? object.volume : history_.volume(), VolumeTable::kObjects, object));
+  }
+  bool IsCounted(const ObjectId& object) const {
+    return object.volume == history_.volume() || observer_.CountsInheritedObjects();
   }
   // These count the bytes of `range`. A caller that replaces a reference adds the new one first, so that the count
   // never passes through zero. `object_size` is used only for the first reference to the object.

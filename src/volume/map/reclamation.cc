@@ -1,6 +1,8 @@
 #include "volume/map/reclamation.h"
 
+#include "volume/branch/clones.h"
 #include "volume/branch/commit.h"
+#include "volume/branch/composite_snapshots.h"
 #include "volume/map/extent_editor.h"
 #include "volume/map/unreadable_chunks.h"
 #include "volume/operations/audit_trail.h"
@@ -108,7 +110,7 @@ bool HasRemovals(const VolumeHeader& header) { return header.removal_queue_begin
 
 size_t TouchObjects(LiveVolume& volume, const Cached<Chunk>& chunk) {
   for (const ChunkExtent& extent : chunk.value.extents) {
-    volume.map.chunk_history().TouchReference(chunk, extent.GetSource(volume.map.volume()).object);
+    volume.map.chunk_history().TouchReference(chunk, extent.GetSource(volume.map.lineage()).object);
   }
   return 1 + chunk.value.extents.size();
 }
@@ -186,13 +188,17 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
 
 bool HasReclaimableRecords(LiveVolume& volume) {
   return HasReclaimableLiveRecords(volume.header) || volume.header.quotas.IsCounting() ||
-         volume.map.history().HasSweeps() || volume.header.audit.HasDroppedRecords();
+         volume.map.history().HasSweeps() || volume.header.audit.HasDroppedRecords() ||
+         FindDeletedComposite(volume.header) || volume.header.map.flattening_cursor;
 }
 
 size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version) {
   if (volume.header.audit.HasDroppedRecords()) return DeleteDroppedAuditRecords(volume);
   if (!HasReclaimableLiveRecords(volume.header)) {
-    return volume.header.quotas.IsCounting() ? CountNextInodes(volume) : volume.map.SweepHistory();
+    if (volume.header.quotas.IsCounting()) return CountNextInodes(volume);
+    if (volume.map.history().HasSweeps()) return volume.map.SweepHistory();
+    const Version composite = FindDeletedComposite(volume.header);
+    return composite ? DeleteOverrides(volume, composite) : FlattenNextRecords(volume);
   }
   return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume, feature_version)
                                     : AdvanceInodeSweep(volume, feature_version);
@@ -229,6 +235,8 @@ size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
       work_count += record_count;
     }
   }
+  if (header.map.flattening_cursor && work_count < budget)
+    work_count += FlattenNextRecords(volume, /*is_dry_run=*/true);
   return work_count;
 }
 

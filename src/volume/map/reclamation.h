@@ -1,4 +1,5 @@
-// The deferred deletion of a live volume's unlinked inodes, unmapped chunks and uncovered history.
+// The deferred deletion of a live volume's unlinked inodes, unmapped chunks, uncovered history and overrides, and
+// the flattening of a clone.
 #pragma once
 
 #include "volume/map/live_volume.h"

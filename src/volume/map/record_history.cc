@@ -3,15 +3,10 @@
 #include <algorithm>
 
 namespace rowan::volume {
-namespace {
-
-constexpr size_t kMaxPageBytes = kMiB;
-
-}  // namespace
 
 bool RecordHistory::IsFrozen(Version stamp) const {
   if (!state_.first_sharing_stamp) return IsCovered(stamp);
-  if (stamp && stamp <= state_.last_branch_base) return true;
+  if (stamp && stamp <= std::max(state_.last_branch_base, state_.inherited_snapshot)) return true;
   return stamp && stamp <= state_.last_frozen_snapshot && HasSnapshotIn(stamp, state_.last_frozen_snapshot + 1);
 }
 
@@ -27,11 +22,18 @@ void RecordHistory::FreezeSnapshot(Version snapshot) {
 }
 
 void RecordHistory::AddSnapshotReference(Version snapshot) {
+  if (IsComposite(snapshot)) return static_cast<void>(++state_.composites.at(snapshot).reference_count);
   ++state_.snapshots[snapshot];
   state_.stamp = std::max(state_.stamp, snapshot + 1);
 }
 
 void RecordHistory::RemoveSnapshotReference(Version snapshot) {
+  if (IsComposite(snapshot)) {
+    CompositeSnapshot& composite = state_.composites.at(snapshot);
+    if (--composite.reference_count > 0) return;
+    for (const Version input : std::exchange(composite.inputs, {})) RemoveSnapshotReference(input);
+    snapshot = composite.base;
+  }
   const auto found = state_.snapshots.find(snapshot);
   if (found == state_.snapshots.end() || --found->second > 0) return;
   // A record that only this snapshot covered was replaced after it, and before the next one.
@@ -44,10 +46,11 @@ void RecordHistory::PrepareReplacement(const RecordKey& key, Version old_stamp, 
                                        bool will_exist) {
   if (will_exist && old_stamp == stamp()) return;
   if (IsCovered(old_stamp)) {
-    if (!old_value) old_value = store_.Get(MakeVolumeKey(volume_, VolumeTable::kLive, key));
+    if (!old_value) old_value = Read(key, Version());
     if (!old_value) return static_cast<void>(ReportMissingRecord(store_, "inode", key.inode.value()));
     store_.Put(MakeVolumeKey(volume_, VolumeTable::kHistory, key, stamp()), *std::move(old_value));
     store_.Put(MakeVolumeKey(volume_, VolumeTable::kReplacements, stamp(), key), EncodeToString(old_stamp));
+    if (IsInherited(old_stamp)) store_.Put(MakeVolumeKey(volume_, VolumeTable::kReplacedInherited, key), {});
   } else {
     DeleteCreationEntry(key, old_stamp);
   }
@@ -68,25 +71,22 @@ std::optional<std::string> RecordHistory::ReadHistory(const RecordKey& key, Vers
   return visible_value;
 }
 
-std::optional<std::string> RecordHistory::Read(const RecordKey& key, Version snapshot) {
-  std::optional<std::string> live_value = store_.Get(MakeVolumeKey(volume_, VolumeTable::kLive, key));
-  if (live_value && SplitStamp(store_, *live_value).stamp <= snapshot) return live_value;
-  return ReadHistory(key, snapshot);
-}
-
-RecordPage RecordHistory::List(const RecordKey& begin, const RecordKey& end, Version snapshot, size_t max_count) {
+RecordPage RecordHistory::ListOwnRecords(const RecordKey& begin, const RecordKey& end, Version snapshot,
+                                         size_t max_count) {
   RecordPage page;
   size_t examined_count = 0;
   size_t page_bytes = 0;
   store_.Scan(MakeVolumeKey(volume_, VolumeTable::kLive, begin), MakeVolumeKey(volume_, VolumeTable::kLive, end),
               [&](std::string_view stored_key, std::string_view value) {
                 const RecordKey key = KeyReader::SkipVolumePrefix(stored_key).ReadRecordKey();
-                if (examined_count++ >= max_count || page_bytes >= kMaxPageBytes) {
+                if (examined_count++ >= max_count || page_bytes >= kMaxRecordPageBytes) {
                   page.next_key = key;
                   return false;
                 }
                 const StampedValue stamped = SplitStamp(store_, value);
-                if (!snapshot || stamped.stamp <= snapshot) page.records.push_back({key, std::string(stamped.payload)});
+                if (!snapshot || stamped.stamp <= snapshot) {
+                  page.records.push_back({key, std::string(stamped.payload), stamped.stamp});
+                }
                 // The size of a value that no snapshot sees depends on the cache, so it must not end a page.
                 if (stamped.stamp <= snapshot) page_bytes += value.size();
                 return true;
@@ -105,14 +105,14 @@ void RecordHistory::MergeHistory(const RecordKey& begin, const RecordKey& end, V
               [&](std::string_view stored_key, std::string_view value) {
                 KeyReader reader = KeyReader::SkipVolumePrefix(stored_key);
                 const RecordKey key = reader.ReadRecordKey();
-                if ((examined_count++ >= max_count || page_bytes >= kMaxPageBytes) && key != previous_key) {
+                if ((examined_count++ >= max_count || page_bytes >= kMaxRecordPageBytes) && key != previous_key) {
                   page.next_key = key;
                   return false;
                 }
                 previous_key = key;
                 const StampedValue stamped = SplitStamp(store_, value);
                 if (stamped.stamp <= snapshot && snapshot < Version(reader.ReadInteger())) {
-                  page.records.push_back({key, std::string(stamped.payload)});
+                  page.records.push_back({key, std::string(stamped.payload), stamped.stamp});
                   page_bytes += value.size();
                 }
                 return true;

@@ -18,6 +18,9 @@ struct MapState {
 
   static constexpr size_t kBaseFieldCount = 2;
   BranchState branches;  // Feature version 5.
+  // These two are as in volume/branch/clones.h. Feature version 5.
+  std::map<VolumeId, Version> clone_bases;  // Each clone holds a reference to its base.
+  std::optional<RecordKey> flattening_cursor;
 };
 
 class VolumeMap {
@@ -32,6 +35,7 @@ class VolumeMap {
   VolumeMap(const VolumeMap&) = delete;
 
   VolumeId volume() const { return history_.volume(); }
+  Lineage lineage() const { return history_.lineage(); }
   WriteBehindStore& store() { return cache_.store(); }
   RecordCache& cache() { return cache_; }
   RecordHistory& history() { return history_; }
@@ -42,7 +46,9 @@ class VolumeMap {
   template <typename T>
   Cached<T>& Load(InodeId inode, uint64_t index = 0) {
     if (GetBranchTag(inode)) return LoadBranchRecord<T>(inode, index, /*is_absent=*/false);
-    return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}));
+    const RecordKey key{T::kKind, inode, index};
+    return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, key),
+                          [&] { return history_.Read(key, Version()); });
   }
 
   // As Load, without a read of the store, for a record that cannot exist.
@@ -56,11 +62,13 @@ class VolumeMap {
   // Returns the record that `snapshot` sees, or the live one for Version(), or null if there is none.
   template <typename T>
   const T* Find(Version snapshot, InodeId inode, uint64_t index = 0) {
-    Cached<T>* record = &Load<T>(inode, index);
-    if (snapshot && (!record->exists() || record->stamp > snapshot)) {
+    const bool is_composite = snapshot && history_.IsComposite(snapshot);
+    Cached<T>* record = is_composite ? nullptr : &Load<T>(inode, index);
+    if (is_composite || (snapshot && (!record->exists() || record->stamp > snapshot))) {
       const RecordKey key{T::kKind, inode, index};
-      record = &cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kSnapshotReads, key, snapshot),
-                               [&] { return history_.ReadHistory(key, snapshot); });
+      record = &cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kSnapshotReads, key, snapshot), [&] {
+        return is_composite ? history_.Read(key, snapshot) : history_.ReadHistory(key, snapshot);
+      });
     }
     return record->exists() ? &record->value : nullptr;
   }
@@ -71,13 +79,13 @@ class VolumeMap {
                                                   : history_.List(begin, end, snapshot, max_count);
   }
 
-  // Calls `visit(key, record)` for up to `max_count` live records of [begin, end), without caching them. Returns the
-  // key of the next one, if there is any.
+  // Calls `visit(key, record)` for up to `max_count` live records of [begin, end). It caches only those of a branch
+  // or clone. Returns the key of the next one, if there is any.
   template <typename T>
   std::optional<RecordKey> VisitLiveRecords(const RecordKey& begin, const RecordKey& end, size_t max_count,
                                             auto visit) {
-    if (GetBranchTag(begin.inode)) {
-      const RecordPage page = ListBranchRecords(begin, end, max_count);
+    if (GetBranchTag(begin.inode) || history_.HasInheritedLayers()) {
+      const RecordPage page = List(begin, end, Version(), max_count);
       for (const Record& record : page.records) visit(record.key, Load<T>(record.key.inode, record.key.index).value);
       return page.next_key;
     }

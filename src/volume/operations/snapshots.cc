@@ -269,7 +269,7 @@ Status BeginHold(LiveVolume& volume, const HoldVolumeCommand& command) {
     return MakeError(ErrorCode::kBusy, "volume is held for another snapshot, by hold {}", header.hold->hold_id);
   }
   ROWAN_RETURN_IF_ERROR(CheckNotMerging(header));
-  ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
+  if (!command.allows_unfinished_files) ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
   header.hold = {command.hold_id, command.timeout};
   return {};
 }

@@ -10,8 +10,6 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxPathBytes = 4096;
-// Also what a snapshot keeps, so all replicas of a shard must agree on it.
-constexpr size_t kMarksPerPage = 256;
 // In Inode::writers, it stands for a ReportedMark.
 constexpr SessionId kNoSession{};
 

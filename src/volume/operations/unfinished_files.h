@@ -9,6 +9,9 @@
 
 namespace rowan::volume {
 
+// Also what a snapshot keeps, so all replicas of a shard must agree on it.
+inline constexpr size_t kMarksPerPage = 256;
+
 // Adds the mark of `context.session`, unless the volume is a block volume or `file` has no link.
 void MarkUnfinished(const OperationContext& context, Inode& file);
 // Removes the marks of `context.session` and of the sessions that it continues. Returns whether there were any.

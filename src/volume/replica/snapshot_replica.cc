@@ -11,18 +11,19 @@ namespace volume {
 namespace {
 
 // Appends the payload ranges of `chunk` that `base` does not map at the same offsets.
-void AppendNewRanges(VolumeId volume, ChunkId id, Chunk chunk, const Chunk* base, std::vector<MappedRange>& ranges) {
+void AppendNewRanges(const Lineage& lineage, ChunkId id, Chunk chunk, const Chunk* base,
+                     std::vector<MappedRange>& ranges) {
   for (const ChunkExtent& old : base != nullptr ? std::span(base->extents) : std::span<const ChunkExtent>()) {
     Chunk unchanged;
     for (const ChunkExtent& extent : chunk.FindExtents(old.offset, old.GetEndOffset())) {
       const ChunkExtent overlap = extent.Clip(old.offset, old.GetEndOffset());
-      if (overlap.GetSource(volume) == old.Clip(overlap.offset, overlap.GetEndOffset()).GetSource(volume)) {
+      if (overlap.GetSource(lineage) == old.Clip(overlap.offset, overlap.GetEndOffset()).GetSource(lineage)) {
         unchanged.extents.push_back(overlap);
       }
     }
     for (const ChunkExtent& part : unchanged.extents) chunk.RemoveRange(part.offset, part.GetEndOffset(), [](auto&) {});
   }
-  for (const ChunkExtent& extent : chunk.extents) ranges.push_back({id, extent.GetSource(volume)});
+  for (const ChunkExtent& extent : chunk.extents) ranges.push_back({id, extent.GetSource(lineage)});
 }
 
 class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserver {
@@ -93,6 +94,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     if (!GetPartialSnapshot(id)) return MakeError(ErrorCode::kConflict, "volume {} has no partial snapshot", id);
     ROWAN_ASSIGN_OR_RETURN(std::vector<DecodedChange> changes, DecodeChanges(page));
     ReplicaVolume& volume = *FindVolume(id);
+    volume.header.map.history.ancestors = page.ancestors;
     PartialSnapshot& partial = *volume.header.partial;
     const Version local_base = volume.FindLocalSnapshot(partial.base).value_or(Version());
     std::vector<MappedRange> ranges;
@@ -101,7 +103,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
       if (const auto* chunk = std::get_if<Chunk>(&change.record); chunk != nullptr && !change.is_deletion) {
         const Chunk* base =
             local_base ? volume.map.Find<Chunk>(local_base, change.key.inode, change.key.index) : nullptr;
-        AppendNewRanges(id, {change.key.inode, change.key.index}, *chunk, base, ranges);
+        AppendNewRanges(volume.map.lineage(), {change.key.inode, change.key.index}, *chunk, base, ranges);
       }
       added_balance += volume::ApplyChange(volume.map, change);
     }
@@ -196,8 +198,8 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
 
   bool IsObjectReferenced(const ObjectId& object) override {
     cache_.Trim();
-    ReplicaVolume* volume = FindVolume(object.volume);
-    return volume != nullptr && volume->map.objects().Load(object).exists();
+    // A clone may reference it, even if the replica does not have its volume.
+    return cache_.Load<ObjectRecord>(MakeVolumeKey(object.volume, VolumeTable::kObjects, object)).exists();
   }
 
   bool IsObjectReadable(const View& view, const ChunkId& id, const ObjectId& object) override {
@@ -210,7 +212,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     return inode != nullptr && chunk != nullptr && inode->attributes.link_count > 0 &&
            !inode->IsChunkRemoved(id.index, *chunk) &&
            std::ranges::any_of(chunk->extents, [&](const ChunkExtent& extent) {
-             return extent.GetSource(view.volume).object == object;
+             return extent.GetSource(volume.map.lineage()).object == object;
            });
   }
 
@@ -229,7 +231,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
       const std::optional<std::string> value = store_.Get(MakeVolumeKey(id, VolumeTable::kHistory, key, end_stamp));
       if (!value) continue;
       for (const ChunkExtent& extent : DecodeStored<Chunk>(store_, SplitStamp(store_, *value).payload).extents) {
-        const ObjectRange range = extent.GetSource(id);
+        const ObjectRange range = extent.GetSource(FindVolume(id)->map.lineage());
         const uint64_t replaced_bytes = scan.replaced_bytes[range.object] += range.length;
         if (replaced_bytes < FindVolume(id)->map.objects().Load(range.object)->referenced_bytes) continue;
         scan.replaced_bytes.erase(range.object);
@@ -266,6 +268,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     return Key(Table::kUnreferencedObjects, object.volume, object);
   }
 
+  bool CountsInheritedObjects() const override { return true; }
   void HandleFirstReference(const ObjectId& object) override {
     // A tombstone for every new object would slow ListUnreferencedObjects.
     if (const Key key = MakeUnreferencedKey(object); store_.Get(key)) store_.Delete(key);

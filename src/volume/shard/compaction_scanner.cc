@@ -88,7 +88,8 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
   std::vector<Extent> movable_extents;
   std::vector<Extent> sparse_object_extents;
   for (const ChunkExtent& chunk_extent : chunk->extents) {
-    const Extent extent{key.index * kChunkBytes + chunk_extent.offset, chunk_extent.GetSource(map.volume())};
+    const Extent extent{key.index * kChunkBytes + chunk_extent.offset, chunk_extent.GetSource(map.lineage())};
+    if (!map.objects().IsCounted(extent.source.object)) continue;
     const Cached<ObjectRecord>& object = map.objects().Load(extent.source.object);
     // After a miss the loop only collects further misses: the record is void, and must not select a victim.
     if (map.store().HasMissed() || map.history().IsCovered(object.stamp) || IsShared(GetUtilization(object.value))) {

@@ -9,6 +9,7 @@
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/volume_move.h"
 #include "volume/backup/backup_commands.h"
+#include "volume/branch/branch_commands.h"
 #include "volume/branch/transaction_commands.h"
 
 namespace rowan {
@@ -94,6 +95,9 @@ struct HoldVolumeCommand {
   VolumeId volume;
   uint64_t hold_id = 0;
   Duration timeout{};
+
+  static constexpr size_t kBaseFieldCount = 4;
+  bool allows_unfinished_files = false;
 };
 
 struct ResumeVolumeCommand {
@@ -281,17 +285,16 @@ struct MarkIncompleteInodesCommand {
   std::vector<InodeId> inodes;
 };
 
-using ShardOperation =
-    std::variant<CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
-                 ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
-                 DeleteSnapshotCommand, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
-                 ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
-                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
-                 SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
-                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
-                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
-                 RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand,
-                 AdvanceCommitCommand, DeleteBranchRecordsCommand>;
+using ShardOperation = std::variant<
+    CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
+    ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand, DeleteSnapshotCommand,
+    ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords, ForgetObjects, AdvanceMigration,
+    ReceiveVolumeCommand, SetSnapshotDeletedCommand, PurgeDeletedSnapshots, AcceptUnfinishedCommand,
+    BreakWriteLeaseCommand, ForwardObjects, SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand,
+    PurgeSnapshotCommand, RevertVolumeCommand, AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand,
+    SetUserQuotaCommand, DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
+    RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand, AdvanceCommitCommand,
+    DeleteBranchRecordsCommand, CreateShardCloneCommand, BeginCompositeCommand, ExtendCompositeCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

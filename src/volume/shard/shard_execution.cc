@@ -4,7 +4,9 @@
 #include "volume/backup/shard_backups.h"
 #include "volume/backup/staged_changes.h"
 #include "volume/branch/branch_deletion.h"
+#include "volume/branch/clones.h"
 #include "volume/branch/commit.h"
+#include "volume/branch/composite_snapshots.h"
 #include "volume/branch/transactions.h"
 #include "volume/map/incomplete_inodes.h"
 #include "volume/map/reclamation.h"
@@ -62,7 +64,10 @@ class CommandExecutor {
   Empty Execute(const SetFenceCommand& command);
   Empty Execute(const ExpireAttachment& command);
   Result<Empty> Execute(const CreateShardVolumeCommand& command);
+  Result<Empty> Execute(const CreateShardCloneCommand& command);
   Empty Execute(const DeleteShardVolumeCommand& command);
+  Result<Version> Execute(const BeginCompositeCommand& command);
+  Result<Empty> Execute(const ExtendCompositeCommand& command);
   Result<Empty> Execute(const RecordVolumeDeletionCommand& command);
   Result<Empty> Execute(const ResizeShardVolumeCommand& command);
   Result<Empty> Execute(const SetUserQuotaCommand& command);
@@ -239,9 +244,32 @@ Result<Empty> CommandExecutor::Execute(const CreateShardVolumeCommand& command) 
   return Empty();
 }
 
+Result<Empty> CommandExecutor::Execute(const CreateShardCloneCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * source, BeginVolumeChange(command.volume));
+  const OperationContext context{.volume = *source, .time = time_, .feature_version = feature_version_};
+  return ConvertToResult(CreateClone(shard_, context, command, {shard_.group, term_}));
+}
+
+Result<Version> CommandExecutor::Execute(const BeginCompositeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  return BeginComposite(*volume, command);
+}
+
+Result<Empty> CommandExecutor::Execute(const ExtendCompositeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  return ConvertToResult(ExtendComposite(*volume, command));
+}
+
 // An unknown volume also gets a tombstone, so that a delayed creation cannot follow its deletion.
 Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
   const VolumeId id = command.volume;
+  if (const Result<LiveVolume*> volume = shard_.FindVolumeForUpdate(id); volume.ok()) {
+    if (!(*volume)->header.map.clone_bases.empty()) {
+      TrimPurgedSource({.volume = **volume, .time = time_, .feature_version = feature_version_});
+      return {};
+    }
+    DetachClone(shard_, **volume);
+  }
   shard_.store.Put(Key(Table::kDeletedVolumes, id), {});
   if (shard_.StopServing(id)) shard_.BeginRecordDeletion(id);
   return {};

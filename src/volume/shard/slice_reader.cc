@@ -123,6 +123,7 @@ class SliceBuilder {
     std::vector<Extent> uncovered_extents;
     uncovered_extents.reserve(chunk.extents.size());
     for (const ChunkExtent& extent : chunk.extents) {
+      if (IsInherited(extent)) continue;
       const SliceExtent& entry = slice_.extents.emplace_back(DescribeExtent(index, extent, /*is_live=*/true));
       if (!volume_.map.history().IsCovered(entry.stamp) && !IsShared(entry.utilization)) {
         uncovered_extents.push_back(entry.extent);
@@ -141,14 +142,20 @@ class SliceBuilder {
     }
     later_chunks.push_back(&version.chunk);
     for (const ChunkExtent& part : parts) {
+      if (IsInherited(part)) continue;
       const SliceExtent entry = DescribeExtent(version.key.index, part, /*is_live=*/false);
       if (!entry.is_frozen) slice_.history_extents.push_back(entry);
     }
   }
 
+  // A copy of an ancestor's object would free nothing.
+  bool IsInherited(const ChunkExtent& extent) const {
+    return extent.owner_index < volume_.map.lineage().ancestors.size();
+  }
+
   SliceExtent DescribeExtent(uint64_t index, const ChunkExtent& extent, bool is_live) {
     ++extent_count_;
-    SliceExtent entry{{index * kChunkBytes + extent.offset, extent.GetSource(volume_.map.volume())}, is_live};
+    SliceExtent entry{{index * kChunkBytes + extent.offset, extent.GetSource(volume_.map.lineage())}, is_live};
     const ObjectId& id = entry.extent.source.object;
     const Cached<ObjectRecord>& object = volume_.map.objects().Load(id);
     if (!object.exists()) return entry;  // The read has missed.

@@ -81,11 +81,11 @@ void VolumeChecker::AddRecord(std::string_view key, std::string_view value) {
   } else if (table == VolumeTable::kReplacements) {
     const Version end_stamp(reader.ReadInteger());
     history_index_balance_ -= ComputeWeight(Key(end_stamp, reader.ReadRecordKey()));
-  } else if (table == VolumeTable::kBranchRecords) {
+  } else if (table == VolumeTable::kBranchRecords || table == VolumeTable::kOverrides) {
     const StampedValue stamped = SplitStamp(store_, value);
     if (ReadTrailingRecordKey(key).kind != RecordKind::kChunk || stamped.stamp == kTombstoneStamp) return;
     for (const ChunkExtent& extent : DecodeStored<Chunk>(store_, stamped.payload).extents) {
-      AddReference(extent.GetSource(volume_).object, extent.length);
+      AddReference(extent.GetSource(history_.lineage()).object, extent.length);
     }
   } else if (table == VolumeTable::kForwards) {
     const auto target = DecodeStored<ObjectRange>(store_, value);
@@ -99,14 +99,18 @@ void VolumeChecker::AddRecord(std::string_view key, std::string_view value) {
 void VolumeChecker::AddVersion(const RecordKey& key, Version end_stamp, std::string_view stamped_value) {
   const StampedValue value = SplitStamp(store_, stamped_value);
   // The live Usage is in the header.
-  const bool is_live = !end_stamp && HasWholeLiveRecords() && key.kind != RecordKind::kUsage;
-  const uint64_t weight =
-      SumWeightsBefore(end_stamp ? end_stamp : Version(kMaxInteger)) - SumWeightsBefore(value.stamp);
+  uint64_t live_weight = !end_stamp && HasWholeLiveRecords() && key.kind != RecordKind::kUsage ? 1 : 0;
+  uint64_t weight = SumWeightsBefore(end_stamp ? end_stamp : Version(kMaxInteger)) - SumWeightsBefore(value.stamp);
+  // The inherited records balance among themselves, which the source's check verifies. So only their loss counts.
+  if (history_.HasInheritedLayers() && history_.IsInherited(value.stamp)) {
+    live_weight = end_stamp && HasWholeLiveRecords() ? -1 : 0;
+    weight -= SumWeightsBefore(Version(kMaxInteger));
+  }
   const auto add_record = [&]<typename T>(std::type_identity<T>) {
     if (key.kind != T::kKind) return;
     T record = DecodeStored<T>(store_, value.payload);
     VisitTerms(key.inode, record,
-               [&](InodeId inode, uint64_t term) { AddTerm(inode, {is_live ? term : 0, weight * term}); });
+               [&](InodeId inode, uint64_t term) { AddTerm(inode, {live_weight * term, weight * term}); });
     if constexpr (std::is_same_v<T, Inode>) {
       if (record.lacks_data && IsLinked(&record) && files_with_lost_data_.size() < kMaxNamedFiles &&
           (!end_stamp || !ListReadableSnapshots(store_, history_, header_, value.stamp, end_stamp).empty())) {
@@ -139,14 +143,16 @@ void VolumeChecker::AddChunk(const RecordKey& key, Version end_stamp, Chunk chun
   if (is_naming_files_) {
     for (const ChunkExtent& extent : chunk.extents) {
       if (reference_balance_ == 0 || files_with_unknown_objects_.size() >= kMaxNamedFiles) return;
-      if (!store_.Get(MakeVolumeKey(volume_, VolumeTable::kObjects, extent.GetSource(volume_).object))) {
+      const ObjectId object = extent.GetSource(history_.lineage()).object;
+      if (!store_.Get(MakeVolumeKey(object.volume, VolumeTable::kObjects, object))) {
         files_with_unknown_objects_.insert(key.inode);
       }
     }
     return;
   }
   FinishPreviousVersion(end_stamp && previous_version_ && previous_version_->key == key ? &chunk : nullptr);
-  for (const ChunkExtent& extent : chunk.extents) AddReference(extent.GetSource(volume_).object, extent.length);
+  for (const ChunkExtent& extent : chunk.extents)
+    AddReference(extent.GetSource(history_.lineage()).object, extent.length);
   if (end_stamp && history_.SharesReferences(end_stamp)) previous_version_ = {.key = key, .chunk = std::move(chunk)};
 }
 
@@ -160,12 +166,12 @@ void VolumeChecker::FinishPreviousVersion(const Chunk* next) {
     next = &live;
   }
   for (const ChunkExtent& extent : version->chunk.extents) {
-    AddReference(extent.GetSource(volume_).object, -uint64_t{next->CountSharedBytes(extent)});
+    AddReference(extent.GetSource(history_.lineage()).object, -uint64_t{next->CountSharedBytes(extent)});
   }
 }
 
 void VolumeChecker::AddReference(const ObjectId& object, uint64_t byte_count) {
-  if (!is_naming_files_) reference_balance_ += ComputeWeight(Key(object)) * byte_count;
+  if (!is_naming_files_ && object.volume == volume_) reference_balance_ += ComputeWeight(Key(object)) * byte_count;
 }
 
 uint64_t VolumeChecker::CountDefects() {
@@ -190,7 +196,7 @@ std::string VolumeChecker::FindPath(InodeId inode) {
   std::string path;
   while (inode != kRootInode) {
     const RecordKey key{RecordKind::kInode, inode};
-    std::optional<std::string> value = store_.Get(MakeVolumeKey(volume_, VolumeTable::kLive, key));
+    std::optional<std::string> value = history_.Read(key, Version());
     if (!value) {
       const Key prefix = MakeVolumeKey(volume_, VolumeTable::kHistory, key);
       for (StoredPair& pair : ListStored(store_, prefix, prefix.GetPrefixEnd(), 1)) value = std::move(pair.value);
@@ -209,8 +215,9 @@ std::vector<InodeId> VolumeChecker::ListIncompleteInodes() {
     if (!balance.IsZero()) inodes.insert(inode);
   }
   for (const auto& [target, directory] : directories_by_entry_target_) {
-    const Key key = MakeVolumeKey(volume_, VolumeTable::kLive, RecordKey{RecordKind::kInode, target});
-    if (!inode_balances_[target].IsZero() && !store_.Get(key)) inodes.insert(directory);
+    if (!inode_balances_[target].IsZero() && !history_.Read({RecordKind::kInode, target}, Version())) {
+      inodes.insert(directory);
+    }
   }
   return {inodes.begin(), inodes.end()};
 }

@@ -115,7 +115,7 @@ std::map<ObjectId, uint64_t> RecountReferences(MemoryStore& disk, Version first_
                          end_stamp = Version(reader.ReadInteger());
                          const auto chunk = *Decode<volume::Chunk>(volume::SplitStamp(*disk.store, value).payload);
                          for (const auto& extent : chunk.extents) {
-                           extents.push_back({extent.offset, extent.GetSource(kVolume)});
+                           extents.push_back({extent.offset, extent.GetSource({kVolume})});
                          }
                          return true;
                        });

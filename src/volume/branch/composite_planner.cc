@@ -1,0 +1,529 @@
+#include "volume/branch/composite_planner.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "volume/branch/commit_log.h"
+#include "volume/map/incomplete_inodes.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kRecordsPerRead = 128;
+constexpr size_t kLogRowsPerRead = 16;
+constexpr size_t kMaxInodeCount = 2'000'000;
+constexpr size_t kMaxOverrideBytes = 512 * kMiB;
+constexpr size_t kMaxPathBytes = 4096;
+constexpr size_t kMaxNamedPaths = 5;
+
+using Path = std::vector<std::string>;
+
+Path SplitPath(const std::string& text) {
+  Path path;
+  for (const std::filesystem::path& name : std::filesystem::path(text).relative_path()) {
+    if (!name.empty() && name != ".") path.push_back(name.string());
+  }
+  return path;
+}
+
+std::string FormatPath(const Path& path) { return fmt::format("/{}", fmt::join(path, "/")); }
+
+bool StartsWith(const Path& path, const Path& prefix) {
+  return std::ranges::mismatch(prefix, path).in1 == prefix.end();
+}
+
+// Omits each path that is at or below another.
+Result<std::vector<Path>> NormalizePaths(const std::vector<std::string>& texts) {
+  std::set<Path> sorted_paths;
+  for (const std::string& text : texts) sorted_paths.insert(SplitPath(text));
+  std::vector<Path> paths;
+  for (const Path& path : sorted_paths) {
+    for (const std::string& name : path) ROWAN_RETURN_IF_ERROR(ValidateName(name));
+    if (paths.empty() || !StartsWith(path, paths.back())) paths.push_back(path);
+  }
+  return paths;
+}
+
+template <typename T>
+std::optional<T> ReadRecord(RecordHistory& history, Version snapshot, InodeId inode, uint64_t index = 0) {
+  const std::optional<std::string> value = history.Read({T::kKind, inode, index}, snapshot);
+  if (!value) return std::nullopt;
+  return DecodeStored<T>(history.store(), SplitStamp(history.store(), *value).payload);
+}
+
+// Nullopt if `directory` has no such entry.
+std::optional<Inode> LookUpChild(RecordHistory& history, Version snapshot, InodeId directory, const std::string& name) {
+  const std::optional<Entry> entry = ReadRecord<Entry>(history, snapshot, directory, ComputeCookie(directory, name));
+  return entry && entry->name == name ? ReadRecord<Inode>(history, snapshot, entry->inode) : std::nullopt;
+}
+
+std::string BuildPath(RecordHistory& history, Version snapshot, InodeId id) {
+  std::string path;
+  while (id != kRootInode && path.size() < kMaxPathBytes) {
+    const std::optional<Inode> inode = ReadRecord<Inode>(history, snapshot, id);
+    if (!inode) break;
+    path.insert(0, "/" + inode->name);
+    id = inode->parent;
+  }
+  return path.empty() ? "/" : path;
+}
+
+uint64_t CountNames(const std::optional<Inode>& inode) {
+  if (!inode) return 0;
+  return inode->IsDirectory() ? std::min<uint64_t>(inode->attributes.link_count, 1) : inode->attributes.link_count;
+}
+
+bool HaveSamePermissions(const Inode& left, const Inode& right) {
+  const auto get_fields = [](const Attributes& attributes) {
+    return std::tie(attributes.mode, attributes.user_id, attributes.group_id, attributes.has_xattrs);
+  };
+  return get_fields(left.attributes) == get_fields(right.attributes);
+}
+
+// One inode in the base and in the source.
+struct InodePair {
+  InodeId id;
+  std::optional<Inode> base;
+  std::optional<Inode> source;
+};
+
+class CompositePlanner {
+ public:
+  CompositePlanner(HistoryReader reader, CompositeRecipe recipe)
+      : reader_(std::move(reader)), recipe_(std::move(recipe)) {}
+
+  Task<Result<Overrides>> Run() {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<Path> paths, NormalizePaths(recipe_.paths));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckImports(paths));
+    ROWAN_CO_ASSIGN_OR_RETURN(usage_, co_await Read([&](RecordHistory& history) {
+                                return ReadRecord<Usage>(history, recipe_.base, InodeId()).value_or(Usage());
+                              }));
+    for (const Path& path : paths) ROWAN_CO_RETURN_IF_ERROR(co_await ReplacePath(path));
+    for (auto next = links_.begin(); next != links_.end();) {
+      std::vector<InodeId> ids;
+      for (; next != links_.end() && ids.size() < kRecordsPerRead; ++next) ids.push_back(next->first);
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> pairs, co_await ReadInodePairs(ids));
+      for (const InodePair& pair : pairs) ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceInode(pair));
+    }
+    for (const auto& [id, directory] : parents_) SetOverride({RecordKind::kInode, id}, EncodeToString(directory));
+    SetOverride({RecordKind::kUsage}, EncodeToString(usage_));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckTransactions());
+    ROWAN_CO_RETURN_IF_ERROR(co_await CopyBaseOverrides());
+    co_return std::move(overrides_);
+  }
+
+ private:
+  // The names that an inode has at the paths.
+  struct Links {
+    uint64_t base_count = 0;
+    uint64_t source_count = 0;
+    LinkName source_link;  // One of them, as the result has it.
+  };
+
+  // An inode that the result has as the source does, and the base does not.
+  struct Change {
+    Version base_version;              // Its content version there, or Version().
+    bool has_changed_outside = false;  // It has gained or lost a name outside the paths.
+  };
+
+  template <typename Function>
+  auto Read(Function function) -> Task<Result<std::invoke_result_t<Function, RecordHistory&>>> {
+    if (links_.size() > kMaxInodeCount || override_bytes_ > kMaxOverrideBytes) {
+      co_return MakeError(ErrorCode::kTooLarge,
+                          "the paths have more than {} files, or {} MiB of changed records; publish the whole volume",
+                          kMaxInodeCount, kMaxOverrideBytes / kMiB);
+    }
+    std::invoke_result_t<Function, RecordHistory&> result;
+    ROWAN_CO_RETURN_IF_ERROR(co_await reader_([&](RecordHistory& history) { result = function(history); }));
+    co_return result;
+  }
+
+  Task<Result<std::optional<Inode>>> ReadChild(Version snapshot, InodeId directory, const std::string& name) {
+    return Read([=](RecordHistory& history) { return LookUpChild(history, snapshot, directory, name); });
+  }
+
+  Task<Result<std::string>> ReadPath(Version snapshot, InodeId id) {
+    return Read([=](RecordHistory& history) { return BuildPath(history, snapshot, id); });
+  }
+
+  Task<Result<std::vector<InodePair>>> ReadInodePairs(std::vector<InodeId> ids) {
+    return Read([this, ids = std::move(ids)](RecordHistory& history) {
+      std::vector<InodePair> pairs;
+      pairs.reserve(ids.size());
+      for (const InodeId id : ids) {
+        pairs.push_back(
+            {id, ReadRecord<Inode>(history, recipe_.base, id), ReadRecord<Inode>(history, recipe_.source, id)});
+      }
+      return pairs;
+    });
+  }
+
+  void SetOverride(const RecordKey& key, std::optional<std::string> payload) {
+    override_bytes_ += sizeof(Overrides::value_type) + (payload ? payload->size() : 0);
+    overrides_[key] = std::move(payload);
+  }
+
+  void CountUsage(const std::optional<Inode>& inode, int64_t sign) {
+    if (!inode) return;
+    usage_.inode_count += inode->is_freed ? 0 : sign;
+    usage_.used_bytes += sign * inode->GetChargedBytes();
+  }
+
+  Task<Status> CheckImports(const std::vector<Path>& paths) {
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        const UnfinishedList list, co_await Read([&](RecordHistory& history) {
+          return ReadRecord<UnfinishedList>(history, recipe_.source, InodeId()).value_or(UnfinishedList());
+        }));
+    unfinished_files_ = list.files;
+    for (const UnfinishedFile& mark : unfinished_files_) {
+      if (mark.inode) continue;
+      const Path import_path = SplitPath(mark.path);
+      const auto overlaps = [&](const Path& path) {
+        return StartsWith(path, import_path) || StartsWith(import_path, path);
+      };
+      if (std::ranges::any_of(paths, overlaps)) co_return MakeUnfinishedError(mark);
+    }
+    co_return {};
+  }
+
+  // Only waiting for an open file can help.
+  static Status MakeUnfinishedError(const UnfinishedFile& mark) {
+    if (mark.cause == UnfinishedCause::kOpen) return {ErrorCode::kBusy, DescribeUnfinishedFile(mark)};
+    return MakeError(ErrorCode::kNotPermitted, "{}; see `rowan volume unfinished`", DescribeUnfinishedFile(mark));
+  }
+
+  Task<Status> RefuseUnfinishedFile(InodeId id) {
+    const auto mark = std::ranges::find(unfinished_files_, id, &UnfinishedFile::inode);
+    if (mark != unfinished_files_.end()) co_return MakeUnfinishedError(*mark);
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::string path, co_await ReadPath(recipe_.source, id));
+    co_return MakeError(ErrorCode::kBusy, "{:?} is unfinished", path);
+  }
+
+  Task<Status> RefuseSharedInode(InodeId id, const LinkName& link) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::string path, co_await ReadPath(recipe_.base, id));
+    co_return MakeError(
+        ErrorCode::kNotPermitted,
+        "{:?} is a moved directory, or a changed file that has been moved or has hard links. The current "
+        "release has it as {:?}; pass --only for all of its old names too",
+        link.name, path);
+  }
+
+  // Replaces the entry of `path`, and counts the links of the trees that it has led to and leads to.
+  Task<Status> ReplacePath(const Path& path) {
+    std::vector<Inode> source_inodes;
+    for (InodeId directory = kRootInode; const std::string& name : path) {
+      if (!source_inodes.empty() && !source_inodes.back().IsDirectory()) {
+        co_return MakeError(ErrorCode::kNotDirectory, "{:?} of {:?} is not a directory", source_inodes.back().name,
+                            FormatPath(path));
+      }
+      ROWAN_CO_ASSIGN_OR_RETURN(std::optional<Inode> child, co_await ReadChild(recipe_.source, directory, name));
+      if (!child) break;
+      directory = source_inodes.emplace_back(*std::move(child)).id();
+    }
+    if (path.empty()) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> root, co_await ReadInodePairs({kRootInode}));
+      if (!root.front().base || !root.front().source) co_return MakeMissingRecordsError(kRootInode);
+      co_return co_await CountTrees(root.front().base, root.front().source, {kRootInode});
+    }
+    std::optional<Inode> source;
+    if (source_inodes.size() == path.size()) source = source_inodes.back();
+
+    InodeId parent = kRootInode;
+    std::optional<Inode> base;
+    for (size_t index = 0; index < path.size(); ++index) {
+      ROWAN_CO_ASSIGN_OR_RETURN(base, co_await ReadChild(recipe_.base, parent, path[index]));
+      if (!base && !source) {
+        co_return MakeError(ErrorCode::kNotFound, "neither the volume nor the current release has {:?}",
+                            FormatPath(path));
+      }
+      if (index + 1 == path.size()) break;
+      if (base && !base->IsDirectory()) {
+        co_return MakeError(ErrorCode::kNotDirectory, "{:?} of {:?} is not a directory in the current release",
+                            path[index], FormatPath(path));
+      }
+      if (!base) ROWAN_CO_RETURN_IF_ERROR(co_await AddAncestor({parent, path[index]}, source_inodes[index]));
+      parent = base ? base->id() : source_inodes[index].id();
+    }
+    const LinkName link{parent, path.back()};
+    if (!base || !source || base->id() != source->id())
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceEntry(link, base, source));
+    co_return co_await CountTrees(base, source, link);
+  }
+
+  // Adds a directory above a path, which the base lacks, without its entries.
+  Task<Status> AddAncestor(LinkName link, Inode directory) {
+    const InodeId id = directory.id();
+    if (parents_.contains(id) && changes_.contains(id)) co_return {};
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> pairs, co_await ReadInodePairs({id}));
+    if (CountNames(pairs.front().base) > 0) co_return co_await RefuseSharedInode(id, link);
+    ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceEntry(link, std::nullopt, directory));
+    directory.parent = link.parent;
+    directory.entry_count = 0;
+    directory.attributes.link_count = 2;
+    directory.attributes.content_version = recipe_.composite;
+    CountUsage(directory, 1);
+    changes_[id] = {};
+    ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceRecords(RecordKind::kXattrs, id, recipe_.source));
+    parents_[id] = std::move(directory);
+    co_return {};
+  }
+
+  Task<Status> ReplaceEntry(LinkName link, std::optional<Inode> old_target, std::optional<Inode> new_target) {
+    SetOverride({RecordKind::kEntry, link.parent, ComputeCookie(link.parent, link.name)},
+                new_target ? std::optional(EncodeToString(Entry{link.name, new_target->id()})) : std::nullopt);
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> pairs, co_await ReadInodePairs({link.parent}));
+    const InodePair& pair = pairs.front();
+    if (!parents_.contains(link.parent)) {
+      if (!pair.base) co_return MakeMissingRecordsError(link.parent);
+      parents_[link.parent] = *pair.base;
+    }
+    Inode& directory = parents_.at(link.parent);
+    Attributes& attributes = directory.attributes;
+    directory.entry_count += int{new_target.has_value()} - int{old_target.has_value()};
+    attributes.link_count +=
+        int{new_target && new_target->IsDirectory()} - int{old_target && old_target->IsDirectory()};
+    // Hosts keep a listing for as long as its content version is the same, and no other snapshot has these entries.
+    attributes.content_version = recipe_.composite;
+    if (pair.source) {
+      attributes.modification_time = pair.source->attributes.modification_time;
+      attributes.change_time = pair.source->attributes.change_time;
+    }
+    co_return {};
+  }
+
+  Task<Status> CountTrees(std::optional<Inode> base, std::optional<Inode> source, LinkName link) {
+    if (base) ROWAN_CO_RETURN_IF_ERROR(co_await CountLinks(recipe_.base, *base, link));
+    if (source) ROWAN_CO_RETURN_IF_ERROR(co_await CountLinks(recipe_.source, *source, link));
+    co_return {};
+  }
+
+  // Fills `links_` for the tree of `root`.
+  Task<Status> CountLinks(Version snapshot, const Inode& root, const LinkName& root_link) {
+    std::vector<RecordKey> cursors;
+    const auto add_link = [&](const Inode& inode, LinkName link) {
+      Links& links = links_[inode.id()];
+      ++(snapshot == recipe_.base ? links.base_count : links.source_count);
+      if (snapshot == recipe_.source) links.source_link = std::move(link);
+      if (inode.entry_count > 0) cursors.push_back({RecordKind::kEntry, inode.id()});
+      return inode.lacks_records ? MakeMissingRecordsError(inode.id()) : Status();
+    };
+    ROWAN_CO_RETURN_IF_ERROR(add_link(root, root_link));
+    while (!cursors.empty()) {
+      const RecordKey cursor = cursors.back();
+      cursors.pop_back();
+      const auto read_children = [&](RecordHistory& history) {
+        const RecordPage page =
+            history.List(cursor, {cursor.kind, cursor.inode, kEndCookie}, snapshot, kRecordsPerRead);
+        std::vector<std::pair<std::string, std::optional<Inode>>> children;
+        for (const Record& record : page.records) {
+          auto entry = DecodeStored<Entry>(history.store(), record.payload);
+          children.emplace_back(std::move(entry.name), ReadRecord<Inode>(history, snapshot, entry.inode));
+        }
+        return std::pair(std::move(children), page.next_key);
+      };
+      ROWAN_CO_ASSIGN_OR_RETURN(const auto page, co_await Read(read_children));
+      if (page.second) cursors.push_back(*page.second);
+      for (const auto& [name, inode] : page.first) {
+        ROWAN_CO_RETURN_IF_ERROR(inode ? add_link(*inode, {cursor.inode, name})
+                                       : MakeMissingRecordsError(cursor.inode));
+      }
+    }
+    co_return {};
+  }
+
+  // Whether only the names of a file have changed.
+  Task<Result<bool>> CompareContent(const Inode& base, const Inode& source) {
+    if (base.IsDirectory() || !HaveSamePermissions(base, source) || base.map_version != source.map_version ||
+        base.attributes.size != source.attributes.size ||
+        base.attributes.modification_time != source.attributes.modification_time) {
+      co_return false;
+    }
+    co_return co_await Read([&](RecordHistory& history) {
+      return ReadRecord<Xattrs>(history, recipe_.base, base.id()).value_or(Xattrs()).values ==
+             ReadRecord<Xattrs>(history, recipe_.source, base.id()).value_or(Xattrs()).values;
+    });
+  }
+
+  Task<Status> ReplaceInode(const InodePair& pair) {
+    const auto& [id, base, source] = pair;
+    const Links& links = links_.at(id);
+    const uint64_t outside_count = CountNames(base) - links.base_count;
+    // Compaction changes the records of a file, but not its content version.
+    const bool is_unchanged =
+        CountNames(base) > 0 && source && base->attributes.content_version == source->attributes.content_version;
+    const bool is_kept = links.source_count > 0;
+    if (is_kept && !source->writers.empty()) co_return co_await RefuseUnfinishedFile(id);
+    if (is_kept && outside_count > 0 && (!is_unchanged || source->IsDirectory())) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_equal, co_await CompareContent(*base, *source));
+      if (!is_equal) co_return co_await RefuseSharedInode(id, links.source_link);
+    }
+    if (!is_unchanged || links.base_count != links.source_count) {
+      changes_[id] = {base ? base->attributes.content_version : Version(),
+                      outside_count != CountNames(source) - links.source_count};
+    }
+
+    const bool keeps_records = outside_count > 0 || (is_kept && is_unchanged);
+    std::optional<Inode> result = keeps_records ? base : (is_kept ? source : std::nullopt);
+    if (result && !result->IsDirectory()) result->attributes.link_count = outside_count + links.source_count;
+    if (is_kept && id != kRootInode && CountNames(result) == 1) {
+      result->parent = links.source_link.parent;
+      result->name = links.source_link.name;
+    }
+    const auto encode = [](const std::optional<Inode>& inode) {
+      return inode ? std::optional(EncodeToString(*inode)) : std::nullopt;
+    };
+    if (std::optional<std::string> payload = encode(result); payload != encode(base)) {
+      SetOverride({RecordKind::kInode, id}, std::move(payload));
+    }
+    if (keeps_records) co_return {};
+    CountUsage(base, -1);
+    CountUsage(result, 1);
+    std::set<RecordKind> kinds;
+    for (const std::optional<Inode>& inode : {base, result}) {
+      if (inode && inode->mapped_bytes > 0) kinds.insert(RecordKind::kChunk);
+      if (inode && inode->entry_count > 0) kinds.insert(RecordKind::kEntry);
+      if (inode && inode->attributes.has_xattrs) kinds.insert(RecordKind::kXattrs);
+    }
+    for (const RecordKind kind : kinds) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceRecords(kind, id, result ? recipe_.source : Version()));
+    }
+    co_return {};
+  }
+
+  // Overrides the records of one kind of the inode `id` that differ in `snapshot`. Version() deletes them all.
+  Task<Status> ReplaceRecords(RecordKind kind, InodeId id, Version snapshot) {
+    const RecordKey end{kind, id, kMaxInteger};
+    for (std::optional<RecordKey> cursor = RecordKey{kind, id}; cursor;) {
+      const auto read_pages = [&](RecordHistory& history) {
+        RecordPage source = snapshot ? history.List(*cursor, end, snapshot, kRecordsPerRead) : RecordPage();
+        RecordPage base = history.List(*cursor, source.next_key.value_or(end), recipe_.base, kRecordsPerRead);
+        return std::pair(std::move(base), std::move(source));
+      };
+      ROWAN_CO_ASSIGN_OR_RETURN(auto pages, co_await Read(read_pages));
+      auto& [base, source] = pages;
+      cursor = base.next_key ? base.next_key : source.next_key;
+      std::map<RecordKey, std::string> base_payloads;
+      for (Record& record : base.records) base_payloads[record.key] = std::move(record.payload);
+      for (Record& record : source.records) {
+        if (record.key >= cursor.value_or(end)) break;
+        const auto old = base_payloads.extract(record.key);
+        if (!old || old.mapped() != record.payload) SetOverride(record.key, std::move(record.payload));
+      }
+      for (const auto& [key, payload] : base_payloads) SetOverride(key, std::nullopt);
+    }
+    co_return {};
+  }
+
+  // Calls `visit` for the rows of the commit log between the base and the source.
+  Task<Status> VisitCommitLog(std::function<Task<Status>(const CommittedInodes&)> visit) {
+    for (Version last_version;;) {
+      const auto read_rows = [&](RecordHistory& history) {
+        const auto make_key = [&](Version version) {
+          return MakeVolumeKey(history.volume(), VolumeTable::kCommittedInodes, version + 1);
+        };
+        const Version base = std::min(history.GetLayer(recipe_.base).snapshot, recipe_.source);
+        std::map<Version, CommittedInodes> rows;
+        for (const StoredPair& pair : ListStored(history.store(), make_key(std::max(last_version, base)),
+                                                 make_key(recipe_.source), kLogRowsPerRead)) {
+          rows[Version(KeyReader::SkipVolumePrefix(pair.key).ReadInteger())] =
+              DecodeStored<CommittedInodes>(history.store(), pair.value);
+        }
+        return rows;
+      };
+      ROWAN_CO_ASSIGN_OR_RETURN(const auto rows, co_await Read(read_rows));
+      for (const auto& [version, row] : rows) ROWAN_CO_RETURN_IF_ERROR(co_await visit(row));
+      if (rows.size() < kLogRowsPerRead) co_return {};
+      last_version = rows.rbegin()->first;
+    }
+  }
+
+  // Whether the result lacks the change that the transaction of `request_version` has made to an inode.
+  bool IsWithheld(const InodePair& pair, Version request_version) const {
+    const auto& [id, base, source] = pair;
+    if (const auto change = changes_.find(id); change != changes_.end()) return change->second.has_changed_outside;
+    if (CountNames(base) == 0) return CountNames(source) > 0;
+    if (base->attributes.content_version < request_version) return true;
+    // An earlier partial release may have raised the content version of a directory above its paths.
+    return base->IsDirectory() &&
+           (CountNames(source) == 0 || !HaveSamePermissions(*base, *source) || base->name != source->name);
+  }
+
+  Task<Status> CheckTransactions() {
+    std::set<TransactionId> added_transactions;
+    ROWAN_CO_RETURN_IF_ERROR(co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
+      for (const InodeId id : row.inodes) {
+        const auto change = changes_.find(id);
+        if (change != changes_.end() && change->second.base_version < row.request_version) {
+          added_transactions.insert(row.transaction);
+        }
+      }
+      co_return {};
+    }));
+    if (added_transactions.empty()) co_return {};
+    co_return co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
+      if (!added_transactions.contains(row.transaction)) co_return {};
+      co_return co_await CheckIsComplete(row);
+    });
+  }
+
+  Task<Status> CheckIsComplete(const CommittedInodes& row) {
+    std::set<std::string> paths;
+    for (auto next = row.inodes.begin(); next != row.inodes.end() && paths.size() < kMaxNamedPaths;) {
+      const auto end = std::ranges::next(next, kRecordsPerRead, row.inodes.end());
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> pairs,
+                                co_await ReadInodePairs({std::exchange(next, end), end}));
+      for (const InodePair& pair : pairs) {
+        if (paths.size() >= kMaxNamedPaths || !IsWithheld(pair, row.request_version)) continue;
+        const auto links = links_.find(pair.id);
+        const bool is_outside_in_source =
+            CountNames(pair.source) > (links != links_.end() ? links->second.source_count : 0);
+        ROWAN_CO_ASSIGN_OR_RETURN(const std::string path,
+                                  co_await ReadPath(is_outside_in_source ? recipe_.source : recipe_.base, pair.id));
+        paths.insert(path);
+      }
+    }
+    if (paths.empty()) co_return {};
+    co_return MakeError(ErrorCode::kNotPermitted,
+                        "the release would have only a part of transaction {}, which has also changed {:?}{}; pass "
+                        "--only for those paths too",
+                        row.transaction, fmt::join(paths, ", "),
+                        paths.size() < kMaxNamedPaths ? "" : " and possibly more");
+  }
+
+  Task<Status> CopyBaseOverrides() {
+    for (std::optional<RecordKey> cursor = RecordKey(); cursor;) {
+      ROWAN_CO_ASSIGN_OR_RETURN(RecordPage page, co_await Read([&](RecordHistory& history) {
+                                  return history.ListOverrides(recipe_.base, *cursor, kEndRecordKey, kRecordsPerRead);
+                                }));
+      for (Record& record : page.records) {
+        if (overrides_.contains(record.key)) continue;
+        SetOverride(record.key,
+                    record.stamp == kTombstoneStamp ? std::nullopt : std::optional(std::move(record.payload)));
+      }
+      cursor = page.next_key;
+    }
+    co_return {};
+  }
+
+  const HistoryReader reader_;
+  const CompositeRecipe recipe_;
+  std::vector<UnfinishedFile> unfinished_files_;
+  std::map<InodeId, Links> links_;
+  std::map<InodeId, Change> changes_;
+  std::map<InodeId, Inode> parents_;  // The directories above the paths that the result adds or changes.
+  Usage usage_;
+  Overrides overrides_;
+  size_t override_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<Overrides>> PlanComposite(HistoryReader reader, CompositeRecipe recipe) {
+  CompositePlanner planner(std::move(reader), std::move(recipe));
+  co_return co_await planner.Run();
+}
+
+}  // namespace rowan::volume

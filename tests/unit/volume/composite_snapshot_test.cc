@@ -1,0 +1,131 @@
+// What a partial release refuses, and what it costs. clone_model_test.cc checks its content.
+#include <gmock/gmock.h>
+
+#include "unit/volume/test_branches.h"
+#include "unit/volume/test_transactions.h"
+
+namespace rowan {
+namespace {
+
+using testing::HasSubstr;
+
+class CompositeSnapshotTest : public testing::Test, public TestShard {
+ protected:
+  void Rewrite(InodeId file) {
+    Write(file, 0, 100);
+    ASSERT_TRUE(Mutate(CloseFile{file}).ok());
+  }
+  // Replaces `release_`, or returns the refusal.
+  std::string Publish(std::vector<std::string> paths) {
+    const Result<Version> composite =
+        ComposeSnapshot(*this, kVolume, std::to_string(++publish_count_), release_, std::move(paths));
+    if (composite.ok()) release_ = *composite;
+    return composite.status().message;
+  }
+  void RunTransaction(const std::function<void(const TestTransaction&)>& change) {
+    const TestTransaction transaction = Begin(*this, {kRootInode});
+    change(transaction);
+    ASSERT_THAT(rowan::Commit(*this, transaction), testing::IsEmpty());
+  }
+
+  InodeId wood_ = Create("wood", S_IFDIR | 0755);
+  InodeId steel_ = Create("steel", S_IFDIR | 0755);
+  InodeId wood_tile_ = Create("tile", S_IFREG, wood_);
+  InodeId steel_tile_ = Create("tile", S_IFREG, steel_);
+  Version release_ = CreateReleaseSnapshot("full");
+  int publish_count_ = 0;
+};
+
+TEST_F(CompositeSnapshotTest, TransactionIsPublishedWholeOrNotAtAll) {
+  RunTransaction([&](const TestTransaction& transaction) {
+    Rewrite(transaction.Map(wood_tile_));
+    Rewrite(transaction.Map(steel_tile_));
+  });
+  Rewrite(wood_tile_);
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"/steel/tile\""));
+  EXPECT_THAT(Publish({"steel/tile"}), HasSubstr("also changed \"/wood/tile\""));
+  Create("unrelated");
+  EXPECT_EQ(Publish({"unrelated"}), "");
+  EXPECT_EQ(Publish({"wood", "/steel/tile"}), "");
+  Rewrite(wood_tile_);
+  Rewrite(steel_tile_);
+  EXPECT_EQ(Publish({"wood"}), "") << "the release already has all of the transaction";
+}
+
+TEST_F(CompositeSnapshotTest, TransactionAtTheRootThatChangesOneAssetIsNotSplit) {
+  for (const InodeId directory : {wood_, steel_}) {
+    RunTransaction([&](const TestTransaction& transaction) {
+      const InodeId parent = transaction.Map(directory);
+      Rewrite(Create("new", S_IFREG, parent));
+      ASSERT_TRUE(Mutate(RenameEntry{parent, "new", parent, "tile"}).ok());
+    });
+  }
+  EXPECT_EQ(Publish({"wood/tile"}), "");
+  EXPECT_EQ(GetView(release_).RunQuery(LookupQuery{wood_, "tile"})->size, 100);
+  EXPECT_EQ(GetView(release_).RunQuery(LookupQuery{steel_, "tile"})->size, 0);
+}
+
+TEST_F(CompositeSnapshotTest, RenamesRemovalsCreationsAndPermissionsOfATransactionCount) {
+  const auto expect_split = [&](const std::string& path, const std::function<void(const TestTransaction&)>& change) {
+    RunTransaction([&](const TestTransaction& transaction) {
+      Rewrite(Create(std::to_string(publish_count_), S_IFREG, transaction.Map(wood_)));
+      change(transaction);
+    });
+    EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"" + path + "\""));
+    EXPECT_EQ(Publish({"/"}), "");
+  };
+  expect_split("/steel", [&](const TestTransaction& transaction) {
+    EXPECT_TRUE(Mutate(SetAttributes{.inode = transaction.Map(steel_), .mode = 0775}).ok());
+  });
+  expect_split("/steel/moved", [&](const TestTransaction& transaction) {
+    EXPECT_TRUE(Mutate(RenameEntry{transaction.Map(wood_), "tile", transaction.Map(steel_), "moved"}).ok());
+  });
+  expect_split("/steel/moved", [&](const TestTransaction& transaction) {
+    EXPECT_TRUE(Mutate(RenameEntry{transaction.Map(steel_), "moved", transaction.Map(wood_), "tile"}).ok());
+  });
+  expect_split("/steel/tile", [&](const TestTransaction& transaction) {
+    EXPECT_TRUE(Mutate(RemoveEntry{transaction.Map(steel_), "tile"}).ok());
+  });
+  expect_split("/empty", [&](const TestTransaction& transaction) { Create("empty", S_IFDIR, transaction.root); });
+}
+
+TEST_F(CompositeSnapshotTest, InodeThatIsAlsoOutsideThePathsDoesNotChange) {
+  ASSERT_TRUE(Mutate(CreateLink{steel_tile_, wood_, "link"}).ok());
+  EXPECT_EQ(Publish({"wood"}), "");
+  EXPECT_EQ(GetView(release_).RunQuery(LookupQuery{wood_, "link"})->link_count, 2);
+  Rewrite(steel_tile_);
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("has hard links"));
+  EXPECT_EQ(Publish({"wood", "steel/tile"}), "");
+  ASSERT_TRUE(Mutate(RenameEntry{kRootInode, "steel", wood_, "steel"}).ok());
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("has it as \"/steel\""));
+  EXPECT_THAT(Publish({"wood/steel/tile"}), HasSubstr("has it as \"/steel\""));
+  EXPECT_EQ(Publish({"wood", "steel"}), "");
+}
+
+TEST_F(CompositeSnapshotTest, OnlyUnfinishedFilesAndImportsAtThePathsMatter) {
+  Write(steel_tile_, 0, 100);
+  EXPECT_EQ(Publish({"wood"}), "");
+  EXPECT_THAT(Publish({"steel"}), HasSubstr("/steel/tile"));
+  ASSERT_TRUE(Mutate(MarkImport{"/wood/oak"}).ok());
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("/wood/oak"));
+  EXPECT_EQ(Publish({"wood/tile"}), "");
+  EXPECT_THAT(Publish({"wood/tile/../.."}), HasSubstr("not a valid file name"));
+  EXPECT_THAT(Publish({"oak"}), HasSubstr("neither the volume nor the current release"));
+}
+
+TEST_F(CompositeSnapshotTest, WorkAndDifferencesDoNotGrowWithTheOtherChanges) {
+  TestReplica site;
+  const Version full = release_;
+  site.Stage(GetDifferenceSource(), Version(), full);
+  for (int index = 0; index < 2000; ++index) Rewrite(Create(std::to_string(index), S_IFREG, steel_));
+  Rewrite(wood_tile_);
+  Reopen();
+  disk.read_count = 0;
+  ASSERT_EQ(Publish({"wood"}), "");
+  EXPECT_EQ(site.Stage(GetDifferenceSource(), full, release_).size(), 1);
+  EXPECT_LT(disk.read_count, 200);
+  EXPECT_EQ(site.Stage(GetDifferenceSource(), release_, CreateReleaseSnapshot("next")).size(), 2000);
+}
+
+}  // namespace
+}  // namespace rowan
