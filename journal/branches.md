@@ -1,4 +1,4 @@
-# Branches: one mechanism for transactions, clones and partial releases
+# Branches: the private copy of a transaction
 
 ## Problem
 
@@ -77,9 +77,4 @@ The state machine alone, over a store in memory and in CPU time: `begin` takes 0
 1,000 replaced files 20 to 22 ms. That of 100,000 takes 6.7 s in 784 entries, the longest of 83 ms; other writers wait for
 one entry at a time. That size has not been measured with real processes.
 
-## Clones and partial releases
-
-Neither is built. A partial release is a branch on the current release's snapshot that is never merged. It takes a number
-from the volume's versions, by which a view names it without tags, so the keys of sites' and hosts' caches stay valid. A
-clone needs its own name, snapshots and grants, and so its own volume id and header; its `VolumeMap` falls through to the
-base as a branch does, and uses the object table of its source.
+Clones and partial releases did not become branches in the end: see [clones](clones.md) and [partial releases](partial-releases.md).
