@@ -25,7 +25,7 @@ All were reasoned about; only those marked as chosen were built.
 The parser accepts too much on purpose. It formats its result again, and refuses the whole list unless that gives the same lines. So one
 function defines the old form, and clusters of feature version 4 still get it. Lines without an origin, which 0.3 wrote, are only printed as comments.
 
-A source that is restored from a backup repeats log indexes. Until each mirror has been updated once more, an older one can then count as newer.
+A source that is restored from a backup repeats log indexes. So [two clocks together overrule the index](bugs/mirrors/restored-source.md).
 
 ## A release whose version the mirror has passed
 

@@ -132,9 +132,13 @@ Status ValidateSettings(const MirroredSettings& settings) {
 
 bool IsNewer(const MirroredSettings& settings, const MirroredSettings& other) {
   if (settings.source_cluster != other.source_cluster) return false;
-  return settings.catalog_index && other.catalog_index && settings.catalog_index != other.catalog_index
-             ? settings.catalog_index > other.catalog_index
-             : settings.read_time > other.read_time;
+  const bool is_read_later = settings.read_time > other.read_time;
+  if (!settings.catalog_index || !other.catalog_index || settings.catalog_index == other.catalog_index) {
+    return is_read_later;
+  }
+  // A restored catalog repeats indexes, and a clock can be wrong. So two of the three orders decide.
+  const bool has_higher_index = settings.catalog_index > other.catalog_index;
+  return has_higher_index == is_read_later ? is_read_later : settings.catalog_time > other.catalog_time;
 }
 
 std::set<std::string> ListReleasedChannels(const MirroredSettings& settings) {

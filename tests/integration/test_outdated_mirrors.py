@@ -53,8 +53,6 @@ def test_interrupted_update_does_not_make_old_settings_the_newest(clusters):
     assert list_grants(standby) == list_grants(primary)
 
 
-@pytest.mark.xfail(reason="restored-source: the restored catalog repeats log indexes", raises=AssertionError,
-                   strict=True)
 def test_settings_from_before_a_restore_of_the_source_are_not_the_newest(clusters):
     primary, standby = clusters
     primary.stop()

@@ -1,10 +1,15 @@
-# restored-source: settings from before a restore of the source count as the newest
+# restored-source: settings from before a restore of the source counted as the newest
 
-**Found by** reasoning about [the order of mirrored settings](../../mirrored-settings.md). It is open.
+**Found by** reasoning about [the order of mirrored settings](../../mirrored-settings.md).
 
-**Shows as** a grant that `volume promote` prints although the restored source does not have it.
+**Showed as** a grant that `volume promote` printed although the restored source did not have it.
 
-**Cause.** Mirrors are ordered by the log index of the source's catalog, and a restored catalog repeats indexes. A mirror that was
-last updated before the restore can have the higher one.
+**Cause.** Mirrors were ordered by the log index of the source's catalog, and a restored catalog repeats indexes.
 
-**Test.** `test_settings_from_before_a_restore_of_the_source_are_not_the_newest` is the expected failure.
+**Fix.** The settings also carry the time of the catalog's leader. The index is overruled if both that clock and the mirror process's contradict it.
+A restore together with a wrong clock, or two wrong clocks, still give the wrong order.
+
+**Rejected, by reasoning.** A restored catalog cannot know that it was restored, so it cannot start a new epoch, and its terms repeat too. Omitting every
+grant on which the two orders disagree is safe, but would also omit the new grants of each restored source.
+
+**Tests.** `test_settings_from_before_a_restore_of_the_source_are_not_the_newest`, `SettingsAreOrderedDespiteARestoreOrOneWrongClock`.

@@ -65,13 +65,16 @@ TEST(RecoveryCommandsTest, OtherLinesAndInvalidNamesAreRefused) {
   }
 }
 
-TEST(RecoveryCommandsTest, CatalogIndexOrdersSettingsWhateverTheClocks) {
-  const MirroredSettings earlier{ClusterId(1), LogIndex(10), /*read_time=*/9s};
-  const MirroredSettings later{ClusterId(1), LogIndex(11), /*read_time=*/2s};
-  EXPECT_TRUE(IsNewer(later, earlier));
-  EXPECT_FALSE(IsNewer(earlier, later));
-  EXPECT_TRUE(IsNewer({ClusterId(1), LogIndex(), 3s}, later));
-  EXPECT_FALSE(IsNewer({ClusterId(2), LogIndex(12), 10s}, later));
+TEST(RecoveryCommandsTest, SettingsAreOrderedDespiteARestoreOrOneWrongClock) {
+  const MirroredSettings earlier{ClusterId(1), LogIndex(10), /*read_time=*/5s, {}, /*catalog_time=*/5s};
+  for (const MirroredSettings& later : {MirroredSettings{ClusterId(1), LogIndex(11), 2s, {}, 6s},
+                                        MirroredSettings{ClusterId(1), LogIndex(11), 6s, {}, 2s},
+                                        MirroredSettings{ClusterId(1), LogIndex(3), 6s, {}, 6s}}) {
+    EXPECT_TRUE(IsNewer(later, earlier));
+    EXPECT_FALSE(IsNewer(earlier, later));
+  }
+  EXPECT_TRUE(IsNewer({ClusterId(1), LogIndex(), 6s}, earlier));
+  EXPECT_FALSE(IsNewer({ClusterId(2), LogIndex(12), 10s}, earlier));
 }
 
 }  // namespace
