@@ -143,6 +143,25 @@ def test_growth_waits_for_a_preempted_process_that_has_received_the_descriptor(m
             assert read_run_time() > initial_run_time
 
 
+@pytest.mark.xfail(reason="slow-growth-search: a growth searches all of /proc", raises=AssertionError, strict=True)
+def test_growth_of_a_spliced_file_inspects_no_unrelated_processes(shots_cluster):
+    process_count = 200
+    mount = shots_cluster.mount("shots")
+    io_path = Path(f"/proc/{mount.get_pid()}/io")
+
+    def count_read_calls():
+        return int(io_path.read_text().partition("syscr:")[2].split()[0])
+
+    with open(mount.path / "log", "a+b", 0) as log, contextlib.ExitStack() as stack:
+        log.write(b"line\n")
+        read_with_sendfile(log)
+        for _ in range(process_count):
+            stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE))
+        initial_count = count_read_calls()
+        log.write(b"line\n")
+        assert count_read_calls() - initial_count < process_count
+
+
 @pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])
 def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copier_count, rewrite_count):
     """With many copiers, a lookup can span the last close of the file and its next open."""

@@ -1,4 +1,6 @@
 // Replicas and sites that an earlier release has left without some records, through the upgrade.
+#include <gtest/gtest-spi.h>
+
 #include "meta/checks/replica_comparer.h"
 #include "rpc/schema/upgrade.h"
 #include "rpc/schema/volume_move.h"
@@ -235,6 +237,19 @@ TEST_F(DamagedMapTest, SparseFileNeverReadsAsZerosIfEveryReplicaIsDamaged) {
   EXPECT_EQ(Run(write_id.Get()).code(), ErrorCode::kIoError);
   CutPowerAndRestart(cluster_->ListNodes());
   EXPECT_EQ(Read(MountVolume(), file_).code(), ErrorCode::kIoError);
+}
+
+// Known issue incomplete-holes.
+TEST_F(DamagedMapTest, RealHoleOfAFileThatLacksRecordsIsReadable) {
+  constexpr ByteRange kHole{kGiB / 2, kRange.length};
+  StartWithFile();
+  MakeFileSparse();
+  ASSERT_THAT(Read(*client_, file_, kHole), IsOkAndHolds(0));
+  DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  Upgrade();
+  cluster_->RunFor(20s);
+  const Result<uint64_t> write_id = Read(MountVolume(), file_, kHole);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(write_id, IsOkAndHolds(0)), "write_id");
 }
 
 TEST_F(DamagedMapTest, DamageThatThePreviousReleaseHasAcceptedIsMarkedAfterTheUpgrade) {

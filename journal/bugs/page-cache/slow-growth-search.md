@@ -2,3 +2,5 @@
 
 `WaitForPreemptedFileUsers` reads `/proc` for every process: 139 ms with 1,500. Skipping idle ones halved that, and was reverted because
 it infers from a CPU clock that a process has not run. [The page cache's entry](../../page-cache.md) has the options.
+
+The expected failure is `test_growth_of_a_spliced_file_inspects_no_unrelated_processes`.

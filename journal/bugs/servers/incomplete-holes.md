@@ -5,4 +5,4 @@ It is open, as a limit of [the mark of such files](../../old-versions.md#records
 **Cause.** A lost chunk is indistinguishable from a hole, so `ValidateHoles` refuses every hole of a marked file. A mirror's round
 that searches the file for holes gets the same error, until the file is replaced.
 
-**Test.** None for a real hole, which must not differ from a lost chunk. `SparseFileNeverReadsAsZerosIfEveryReplicaIsDamaged` covers the refusal.
+**Test.** `RealHoleOfAFileThatLacksRecordsIsReadable` is the expected failure. `SparseFileNeverReadsAsZerosIfEveryReplicaIsDamaged` covers the refusal.
