@@ -171,6 +171,36 @@ TEST_P(InspectableCallerTest, KernelSizeIsLoweredAlthoughShortReadsAreIgnored) {
   }
 }
 
+TEST_P(InspectableCallerTest, ShortReadWaitsForATruncationWhoseThreadOnlySeemsToHaveRun) {
+  MutateOnOtherHost(SetAttributes{.inode = CreateFile("file"), .size = 8192});
+  const SimulatedKernel::File file = *Run(kernel_->Open(*thread_, "file", O_RDWR));
+  SimulatedThread& writer = kernel_->inspector().AddThread({8, /*is_inspectable=*/true, {.capabilities = UINT64_MAX}});
+  const auto truncate_file = [&]() -> Task<> { EXPECT_THAT(co_await kernel_->Truncate(writer, file, 0, 1s), IsOk()); };
+  TaskGroup truncation;
+  truncation.Spawn(truncate_file());
+  cluster_->RunFor(500ms);
+  ASSERT_EQ(kernel_->GetCachedSize(file.node), 8192);
+  EXPECT_EQ(*Run(kernel_->ReadPages(*thread_, file, {0, 8192})), "");
+  EXPECT_EQ(kernel_->GetCachedSize(file.node), 0);
+}
+
+// Such a writer raises the kernel's size when it gets the page.
+TEST_P(InspectableCallerTest, ShortReadIsRefusedWhileAWriterMayWaitForItsPage) {
+  const InodeId inode = CreateFile("file");
+  const SimulatedKernel::File file = *Run(kernel_->Open(*thread_, "file", O_RDWR));
+  ASSERT_THAT(Run(kernel_->ReadPages(*thread_, file, {0, 4096})), IsOk());
+  SimulatedThread& writer = kernel_->inspector().AddThread({8, /*is_inspectable=*/true, {.capabilities = UINT64_MAX}});
+  writer.wait_state = WaitState::kPage;
+  ASSERT_THAT(Run(kernel_->Write(writer, file, 0, std::string(4096, 'x'), 4096)), IsOk());
+  MutateOnOtherHost(SetAttributes{.inode = inode, .size = 0});
+  for (const WaitState state : {WaitState::kPage, WaitState::kUnknown, WaitState::kRunnable}) {
+    writer.wait_state = state;
+    EXPECT_EQ(Run(kernel_->ReadPages(*thread_, file, {0, 4096})).code(), ErrorCode::kInterrupted);
+  }
+  writer.wait_state = WaitState::kOther;
+  EXPECT_THAT(Run(kernel_->ReadPages(*thread_, file, {0, 4096})), IsOk());
+}
+
 TEST_P(InspectableCallerTest, PageFaultsDoNotStarveAGrowthThatATruncationHasOvertaken) {
   const InodeId inode = CreateFile("cache");
   MutateOnOtherHost(SetAttributes{.inode = inode, .size = 100});

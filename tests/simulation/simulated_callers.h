@@ -11,6 +11,7 @@ struct SimulatedThread {
   pid_t id = 0;
   bool is_inspectable = false;
   CallerCredentials credentials;
+  WaitState wait_state = WaitState::kOther;
   // SimulatedKernel sets the rest.
   SystemCall call;
   RequestOrigin origin;
@@ -43,12 +44,12 @@ class SimulatedCallers final : public CallerInspector {
   std::optional<Duration> FindRunTime(pid_t id) override {
     return Find(id) ? std::optional(Find(id)->is_preempted ? Duration() : Duration::max()) : std::nullopt;
   }
+  WaitState FindWaitState(pid_t id) override { return Find(id) ? Find(id)->wait_state : WaitState::kOther; }
 
   // Each thread is a process that never ends, and that has no mapping, no mount and no working directory here.
   bool AreIdsMapped(pid_t, uid_t, gid_t) override { return true; }
   int GetProtectionLevel(std::string_view) override { return 1; }
   uint64_t FindFileSizeLimit(pid_t) override { return UINT64_MAX; }
-  bool IsWaitingForPage(pid_t) override { return false; }
   uint64_t FindSignals(pid_t) override { return 0; }
   bool IsBeingKilled(pid_t) override { return false; }
   ExitKind FindExitKind(pid_t) override { return ExitKind::kOther; }

@@ -212,6 +212,16 @@ Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, 
   co_return Status{};
 }
 
+Task<Status> SimulatedKernel::Truncate(Thread& thread, File file, uint64_t size, Duration stall) {
+  thread.call = {CallKind::kTruncate};
+  const fuse_setattr_in change{.valid = FATTR_SIZE | FATTR_FH, .fh = file.handle, .size = size};
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply,
+                            co_await SendRequest(thread, FUSE_SETATTR, file.node, EncodeStruct(change)));
+  co_await runtime_.Sleep(stall);
+  inodes_[file.node] = {DecodeTrailingStruct<fuse_attr>(reply), ++attribute_version_};
+  co_return Status{};
+}
+
 Task<Result<std::string>> SimulatedKernel::ReadPages(Thread& thread, File file, ByteRange range, CallKind call) {
   thread.call = {call};
   const std::string read = EncodeStruct(fuse_read_in{file.handle, range.offset, static_cast<uint32_t>(range.length)});

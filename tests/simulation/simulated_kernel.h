@@ -38,6 +38,8 @@ class SimulatedKernel final : public FuseConnection {
   Task<Status> Rename(Thread& thread, std::string source, std::string target);
   // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each.
   Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes);
+  // An ftruncate whose thread stalls for `stall` before it applies the reply, while its CPU time advances.
+  Task<Status> Truncate(Thread& thread, File file, uint64_t size, Duration stall);
   // A page fault has no `call`. The kernel ignores a short reply, as it does beside another call on the file.
   Task<Result<std::string>> ReadPages(Thread& thread, File file, ByteRange range, CallKind call = CallKind::kSplice);
 

@@ -9,3 +9,12 @@ With a load of 100 or more on 32 vCPUs, of which about half the time was stolen.
 | `test_access_uses_the_current_mode_on_a_slow_detached_mount` | Its child process failed in 1 of 3 runs. That may be a wrong access decision. |
 
 The tests are unchanged.
+
+What is known since:
+
+- The access test checks its decisions in the parent, and reports a child's failure only if they were all right. The children only append, and pause
+  the gateway for 400 ms of every 401. An append that reaches `--io-timeout` would explain it. It passed 6 more runs at a load of 60 to 90, 3 of them with the
+  gateway at nice 19.
+- At that load, one run with stalled disks had publishes of at most 0.8, 0.9 and 1.4 s for the meta servers, and of 1.9 s for a site. The further round trip is
+  the read of the revision in `CallConditionally`, which keeps a killed command from undoing a later one.
+- The test of one-byte extents passed once at that load, in 66 s. Its EIO has not been traced.

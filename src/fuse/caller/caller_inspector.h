@@ -64,6 +64,14 @@ class ProcessMonitor {
   virtual std::optional<bool> HasFailed() const = 0;
 };
 
+enum class WaitState : uint8_t {
+  kRunnable,
+  kPage,  // The thread sleeps until a page is unlocked or written.
+  // It is in an uninterruptible sleep, as for a page, in a function that the kernel does not name.
+  kUnknown,
+  kOther,  // Also for a thread that has exited or is hidden.
+};
+
 class CallerInspector {
  public:
   virtual ~CallerInspector() = default;
@@ -90,8 +98,7 @@ class CallerInspector {
 
   // The state of a thread. FindRunTime returns its CPU time, or Duration::max() if it sleeps or has exited.
   virtual std::optional<Duration> FindRunTime(pid_t thread_id) = 0;
-  // Whether it sleeps until a page is unlocked or written.
-  virtual bool IsWaitingForPage(pid_t thread_id) = 0;
+  virtual WaitState FindWaitState(pid_t thread_id) = 0;
   // Those that are pending and not blocked. Bit N - 1 is signal N.
   virtual uint64_t FindSignals(pid_t thread_id) = 0;
   // Whether it is exiting because of a signal, or with a status that a signal handler may have chosen.

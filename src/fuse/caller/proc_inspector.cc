@@ -59,11 +59,16 @@ int ProcInspector::GetProtectionLevel(std::string_view subject) {
   return std::ifstream(fmt::format("/proc/sys/fs/protected_{}", subject)) >> level ? level : 2;
 }
 
-bool ProcInspector::IsWaitingForPage(pid_t thread_id) {
+WaitState ProcInspector::FindWaitState(pid_t thread_id) {
   const std::string function_name = ReadProcessFile(thread_id, "wchan");
   const auto contains = [&](std::string_view text) { return function_name.find(text) != std::string::npos; };
   // The last two are the names before Linux 5.16.
-  return contains("folio_") || contains("lock_page") || contains("wait_on_page");
+  if (contains("folio_") || contains("lock_page") || contains("wait_on_page")) return WaitState::kPage;
+  if (!function_name.empty() && function_name != "0") return WaitState::kOther;
+  // From Linux 6.12 on, a sleeping thread can stay on the run queue of a busy CPU, and then has no name either.
+  const std::string status = ReadProcessFile(thread_id, "status");
+  if (status.find("\nState:\tR") != std::string::npos) return WaitState::kRunnable;
+  return status.find("\nState:\tD") != std::string::npos ? WaitState::kUnknown : WaitState::kOther;
 }
 
 uint64_t ProcInspector::FindSignals(pid_t thread_id) {

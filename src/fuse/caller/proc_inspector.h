@@ -39,7 +39,7 @@ class ProcInspector final : public CallerInspector {
   int GetProtectionLevel(std::string_view subject) override;
   uint64_t FindFileSizeLimit(pid_t thread_id) override;
   std::optional<Duration> FindRunTime(pid_t thread_id) override { return ReadRunTime(thread_id); }
-  bool IsWaitingForPage(pid_t thread_id) override;
+  WaitState FindWaitState(pid_t thread_id) override;
   uint64_t FindSignals(pid_t thread_id) override;
   bool IsBeingKilled(pid_t thread_id) override;
   ExitKind FindExitKind(pid_t thread_id) override;

@@ -169,6 +169,7 @@ void PageCache::RecordExactSize(const Attributes& attributes) {
   if (inode.size.max_bytes > attributes.size) {
     inode.replies.AddCurrentReply({.old_size = inode.size.max_bytes});
     inode.WatchReplyWithSize(attributes.size);
+    inode.has_unconfirmed_truncation = true;
   }
   inode.data_end_offset = std::min(inode.data_end_offset, attributes.size);
   // A notification that is under way may still raise it.

@@ -142,6 +142,8 @@ class PageCache {
     // No cached page has data from here on.
     uint64_t data_end_offset = 0;
     bool has_had_other_size = false;
+    // This host's truncation has lowered `size.max_bytes`, and the kernel's size has not been read since.
+    bool has_unconfirmed_truncation = false;
   };
   // What a successor needs for MayBeKernelSize.
   struct RetainedSizes {
@@ -186,6 +188,8 @@ class PageCache {
   Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true,
                            int repetition_count = 0);
   Task<> WaitForRaisedSize(File& file, std::string link, TimePoint deadline);
+  // Waits until the replies that match `filter` have changed the kernel's size. Returns false after a timeout.
+  Task<bool> WaitForSettledSize(File& file, pid_t thread_id, PendingReplies::Filter filter);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   // Returns false if the kernel's size is known to exceed `size` still.
   Task<bool> LowerKernelSize(File& file, pid_t thread_id, uint64_t size);

@@ -20,7 +20,7 @@ Task<bool> ToleratesReadError(Kernel& kernel, CallPart read) {
     co_await kernel.runtime().Sleep(ThreadProgress::kPollInterval);
   }
   // A thread that waits for the page, and not for the reply, has sent a read-ahead.
-  if (inspector.IsWaitingForPage(thread_id)) co_return true;
+  if (inspector.FindWaitState(thread_id) == WaitState::kPage) co_return true;
   co_return !read.IsOfExecutedProgram() &&
       (co_await inspector.FindSystemCall(thread_id, WaitingRequest::kOther)).kind == CallKind::kSplice;
 }
@@ -61,6 +61,28 @@ Task<> PageCache::WaitForRaisedSize(File& file, std::string link, TimePoint dead
   }
 }
 
+// A thread's CPU time also advances while a hypervisor has descheduled its CPU, so it does not prove that a
+// truncation's reply has been applied. Only the kernel's size does, which a descriptor of the reader `thread_id` shows.
+Task<bool> PageCache::WaitForSettledSize(File& file, pid_t thread_id, PendingReplies::Filter filter) {
+  Runtime& runtime = kernel_.runtime();
+  const TimePoint deadline = runtime.Now() + kTruncationTimeout;
+  std::optional<std::string> link;
+  while (co_await file.replies.WaitForSizeChanges(filter, deadline)) {
+    if (!file.has_unconfirmed_truncation) co_return true;
+    if (!link) {
+      link = co_await kernel_.FindInodeLink(file.node, thread_id);
+      continue;
+    }
+    const std::optional<InodeStatus> status = link->empty() ? std::nullopt : kernel_.ReadInode(file.node, *link);
+    if (!status) co_return true;
+    file.has_unconfirmed_truncation = status->size > file.size.max_bytes;
+    if (!file.has_unconfirmed_truncation) co_return true;
+    if (runtime.Now() >= deadline) break;
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  co_return false;
+}
+
 // After another host's truncation, the kernel's size exceeds `end_offset`. A short read lowers it only if the
 // attributes have stayed untouched since the kernel sent that read, which is certain only for one that it has had to
 // repeat. `next_size` is that of `file` when the read began.
@@ -80,7 +102,7 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   const auto is_extension = [&](const ReplyEffect& effect) {
     return effect.is_extension && effect.old_size > end_offset;
   };
-  if (!co_await file.replies.WaitForSizeChanges(may_interfere, runtime.Now() + kTruncationTimeout) ||
+  if (!co_await WaitForSettledSize(file, read.thread_id, may_interfere) ||
       file.replies.HasReply(is_extension, ReplyStage::kApplied)) {
     co_return is_partial_page && !co_await ToleratesReadError(kernel_, read);
   }
