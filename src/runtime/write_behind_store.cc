@@ -5,9 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
-#include <array>
 #include <iterator>
-#include <span>
 
 #include "base/overloaded.h"
 #include "runtime/change_log/change_feed.h"
@@ -20,8 +18,6 @@ namespace {
 constexpr size_t kEntryOverheadBytes = 64;
 // A shorter run of shadowed keys is cheaper to step over than to seek past.
 constexpr size_t kMinShadowedRunLength = 8;
-// The changes whose slots a replica prefetches together.
-constexpr size_t kIndexingBatchSize = 32;
 
 bool IsBeforeEnd(std::string_view key, std::string_view end) { return end.empty() || key < end; }
 
@@ -31,7 +27,8 @@ struct Layer {
   void Update(std::string_view key, std::optional<std::string_view> value) { index.Add(log.Append(key, value)); }
 
   // The log also has the replaced values, which count half: a checkpoint frees them, but need not write them.
-  size_t GetByteCount() const {
+  size_t GetByteCount() {
+    index.FinishAdding();
     return std::max(index.payload_byte_count() + index.key_count() * kEntryOverheadBytes, log.byte_count() / 2);
   }
 
@@ -56,7 +53,10 @@ struct Overlay {
   }
   bool Contains(std::string_view key) const { return Find(key) != nullptr; }
 
-  void Freeze() { frozen = std::exchange(active, std::make_shared<Layer>(active->index.key_count())); }
+  void Freeze() {
+    active->index.FinishAdding();
+    frozen = std::exchange(active, std::make_shared<Layer>(active->index.key_count()));
+  }
   void DropFrozenLayer() {
     frozen = std::make_shared<Layer>();
     shadowed_ranges.clear();
@@ -210,15 +210,8 @@ struct WriteBehindStore::State {
   void IndexRange(const ChangeRange& range, KeyFilter accept) {
     ChangeIndex& index = overlay.active->index;
     index.RetainSegment(range);
-    for (const Change* next = range.begin; next != range.end;) {
-      std::array<const Change*, kIndexingBatchSize> batch{};
-      size_t count = 0;
-      for (; next != range.end && count < batch.size(); next = next->GetNext()) {
-        if (!accept(next->key())) continue;
-        index.Prefetch(next->hashed_key());
-        batch[count++] = next;
-      }
-      for (const Change* change : std::span(batch).first(count)) index.Add(*change);
+    for (const Change* change = range.begin; change != range.end; change = change->GetNext()) {
+      if (accept(change->key())) index.Add(*change);
     }
   }
 

@@ -15,6 +15,26 @@ ChangeIndex::Prefix ChangeIndex::GetPrefix(std::string_view key) {
 }
 
 void ChangeIndex::Add(const Change& change) {
+  if (queued_.size() == queued_.capacity()) FinishAdding();
+  latest_.prefetch(change.hashed_key());
+  queued_.push_back(&change);
+}
+
+const Change* ChangeIndex::Find(HashedKey key) const {
+  for (auto change = queued_.rbegin(); change != queued_.rend(); ++change) {
+    if ((*change)->hash == key.hash && (*change)->key() == key.key) return *change;
+  }
+  const auto found = latest_.find(key);
+  return found != latest_.end() ? found->change : nullptr;
+}
+
+void ChangeIndex::FinishAdding() {
+  if (queued_.empty()) return;
+  for (const Change* change : queued_) Insert(*change);
+  queued_.clear();
+}
+
+void ChangeIndex::Insert(const Change& change) {
   const Slot& slot =
       *latest_.lazy_emplace(change.hashed_key(), [&](const auto& construct) { construct(Slot{&change}); });
   if (slot.change != &change) payload_byte_count_ -= std::exchange(slot.change, &change)->GetPayloadSize();
@@ -50,6 +70,7 @@ std::vector<const Change*> ChangeIndex::ListChanges() const {
 }
 
 void ChangeIndex::SortRange(std::string_view begin, std::string_view end) {
+  FinishAdding();
   auto group = unsorted_.lower_bound(GetPrefix(begin));
   for (; group != unsorted_.end() && (end.empty() || group->first <= GetPrefix(end)); group = unsorted_.erase(group)) {
     ++sort_count_;

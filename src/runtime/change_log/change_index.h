@@ -8,6 +8,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <boost/container/static_vector.hpp>
+
 #include "runtime/change_log/change_log.h"
 
 namespace rowan {
@@ -52,11 +54,9 @@ class ChangeIndex {
   void Add(const Change& change);
   void RetainSegment(const ChangeRange& range);
   // Null if `key` has no change.
-  const Change* Find(HashedKey key) const {
-    const auto found = latest_.find(key);
-    return found != latest_.end() ? found->change : nullptr;
-  }
-  void Prefetch(HashedKey key) const { latest_.prefetch(key); }
+  const Change* Find(HashedKey key) const;
+  // Call it after the last Add, and before the three below.
+  void FinishAdding();
   // In ascending order of keys. Once nothing is added any more, another thread may call it, also while cursors run.
   std::vector<const Change*> ListChanges() const;
 
@@ -80,9 +80,12 @@ class ChangeIndex {
     bool operator()(Slot left, Slot right) const { return left.change->key() == right.change->key(); }
   };
 
+  void Insert(const Change& change);
   void SortRange(std::string_view begin, std::string_view end);
 
   absl::flat_hash_set<Slot, KeyHash, KeyEqual> latest_;
+  // The newest changes, oldest first. They enter `latest_` together, once their slots are in the CPU's cache.
+  boost::container::static_vector<const Change*, 16> queued_;
   size_t payload_byte_count_ = 0;
   // It has no deletions, so that a scan never iterates over them.
   SortedSlots sorted_;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/hash/hash.h>
+#include <absl/strings/string_view.h>
 
 #include <cstdint>
 #include <memory>
@@ -13,7 +14,9 @@
 namespace rowan {
 
 struct HashedKey {
-  static HashedKey Create(std::string_view key) { return {key, absl::Hash<std::string_view>()(key)}; }
+  static HashedKey Create(std::string_view key) {
+    return {key, absl::Hash<absl::string_view>()({key.data(), key.size()})};
+  }
 
   std::string_view key;
   size_t hash = 0;
