@@ -94,7 +94,7 @@ WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerF
       main_member_(std::make_unique<Member>(main, create_worker_, stays_on_main_loop_)),
       main_receiver_(main.runtime, *main_member_),
       workers_{{0, {main_receiver_.remote(), main.rpc_server.remote()}}} {
-  main.runtime.metrics().GetValue("node_active_workers") = 1;
+  main.runtime.metrics().GetValue("node_active_workers") += 1;
   if (balancer_.max_count() == 1) return;
   main.rpc_server.SetConnectionRouter(
       [this](const PeerIdentity& peer, const Hello& hello) { return RouteConnection(peer, hello); });
@@ -126,8 +126,11 @@ std::optional<Remote<RpcServer>> WorkerGroup::RouteConnection(const PeerIdentity
 Task<> WorkerGroup::BalanceLoad() {
   Metrics& metrics = main_.runtime.metrics();
   co_await StartActiveWorkers();
+  size_t reported_count = 1;
   for (bool is_idle = false;;) {
-    metrics.GetValue("node_active_workers") = balancer_.active_count();
+    // A meta server reports the sum over its shards.
+    metrics.GetValue("node_active_workers") +=
+        balancer_.active_count() - std::exchange(reported_count, balancer_.active_count());
     co_await main_.runtime.Sleep(is_idle ? kIdleBalancingInterval : kBalancingInterval);
     std::vector<WorkerLoad> loads = co_await MeasureLoads();
     WorkerLoad light_load;

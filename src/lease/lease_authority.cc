@@ -21,15 +21,18 @@ LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration 
       predecessor_expiry_time_(runtime.Now() + kLeaseDuration - predecessor_silence),
       histories_(kMinHistorySlotCount) {}
 
-std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys, VolumeId volume) {
-  if (!keys.subject || !MayGrant() || !IsQuiet(keys.subject, volume) || (keys.entry && !IsQuiet(keys.entry, volume))) {
-    return std::nullopt;
-  }
+std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys, VolumeId volume,
+                                                std::optional<TimePoint> settled_time) {
+  if (!keys.subject || !MayGrant()) return std::nullopt;
+  const TimePoint time = settled_time ? *settled_time : GetSettledTime();
+  if (!IsQuiet(keys.subject, volume, time) || (keys.entry && !IsQuiet(keys.entry, volume, time))) return std::nullopt;
   return grantor_.Grant(holder, keys, GetLeaseScope(volume));
 }
 
-std::optional<LeaseGrant> LeaseAuthority::GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume) {
+std::optional<LeaseGrant> LeaseAuthority::GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume,
+                                                           std::optional<TimePoint> settled_time) {
   const auto is_grantable = [&](LeaseKey key) {
+    if (settled_time && GetChangeTime(key, volume) >= *settled_time) return false;
     const KeyHistory& history = GetHistory(key);
     return !unapplied_key_counts_.contains(key) && history.revocation_time < runtime_.Now() - GetQuietPeriod(history);
   };
@@ -59,11 +62,13 @@ TimePoint LeaseAuthority::GetSettledTime() const {
   return unapplied_changes_.empty() ? runtime_.Now() : unapplied_changes_.front().start_time;
 }
 
-bool LeaseAuthority::IsQuiet(LeaseKey key, VolumeId volume) {
-  const KeyHistory& history = GetHistory(key);
+TimePoint LeaseAuthority::GetChangeTime(LeaseKey key, VolumeId volume) {
   const auto found = volume_change_times_.find(volume);
-  const TimePoint volume_change_time = found != volume_change_times_.end() ? found->second : TimePoint::min();
-  return std::max(history.change_time, volume_change_time) < GetSettledTime() - GetQuietPeriod(history);
+  return std::max(GetHistory(key).change_time, found != volume_change_times_.end() ? found->second : TimePoint::min());
+}
+
+bool LeaseAuthority::IsQuiet(LeaseKey key, VolumeId volume, TimePoint settled_time) {
+  return GetChangeTime(key, volume) < settled_time - GetQuietPeriod(GetHistory(key));
 }
 
 LeaseAuthority::ChangePosition LeaseAuthority::AddChange(KeyLister list_keys, std::optional<CommitKeys> keys,

@@ -35,11 +35,20 @@ class LeaseAuthority {
   LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration predecessor_silence = {});
 
   // For an answer that was just read from confirmed state. Its keys must have been unchanged for their quiet period.
-  std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {});
+  // An answer may also be older, if `settled_time` is a result of GetSettledTime from before it was read.
+  std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {},
+                                  std::optional<TimePoint> settled_time = {});
   // As Grant, but the keys need not be quiet, because the caller expects no revocation: the holder has changed them
   // itself and returns them with its next change, their writer has finished, or writes leave them alone. They must not
   // have been revoked lately, as they are where several hosts take turns.
-  std::optional<LeaseGrant> GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {});
+  std::optional<LeaseGrant> GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {},
+                                             std::optional<TimePoint> settled_time = {});
+  // Every change that has started before this time has applied.
+  TimePoint GetSettledTime() const;
+  // Starts to move what a grant of `keys` reads into the CPU's cache.
+  void Prefetch(LeaseKeys keys) {
+    for (const LeaseKey key : {keys.subject, keys.entry}) __builtin_prefetch(&GetHistory(key));
+  }
   // For a WatchInodeQuery that was just answered from confirmed state.
   std::optional<LeaseGrant> GrantWatch(LeaseHolderId holder, VolumeId volume, const WatchInodeQuery& query) {
     return MayGrant() ? std::optional(watches_.Grant(holder, volume, query)) : std::nullopt;
@@ -128,10 +137,11 @@ class LeaseAuthority {
   void MarkApplied(UnappliedChange& change);
 
   Duration GetQuietPeriod(const KeyHistory& history) const;
-  bool MayGrant() const { return grants_leases_ && runtime_.Now() >= suspension_end_time_; }
-  // Every change that has started before this time has applied.
-  TimePoint GetSettledTime() const;
-  bool IsQuiet(LeaseKey key, VolumeId volume);
+  bool MayGrant() const {
+    return grants_leases_ && (suspension_end_time_ == TimePoint::min() || runtime_.Now() >= suspension_end_time_);
+  }
+  bool IsQuiet(LeaseKey key, VolumeId volume, TimePoint settled_time);
+  TimePoint GetChangeTime(LeaseKey key, VolumeId volume);
   void MarkRevoked(LeaseKey key);
   void MarkChanged(std::span<const LeaseKey> keys);
   void MarkVolumeChanged(VolumeId volume);

@@ -118,8 +118,26 @@ class Gateway {
 
   Task<Result<CommitResponse>> SendCommit(const CommitRequest& request) {
     ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await leader_.Call(request, kTimeout));
+    std::vector<Task<Status>> retries;
+    retries.reserve(response.deferred.size());
+    for (const DeferredMutations& deferred : response.deferred) {
+      retries.push_back(ResendMutations(request, deferred.indexes, response));
+    }
+    for (const Status& status : co_await RunAll(std::move(retries))) ROWAN_CO_RETURN_IF_ERROR(status);
     for (const auto& result : response.mutation_results) ROWAN_CO_RETURN_IF_ERROR(result);
     co_return response;
+  }
+
+  // For the mutations that have waited for a lease.
+  Task<Status> ResendMutations(const CommitRequest& request, const std::vector<uint32_t>& indexes,
+                               CommitResponse& response) {
+    CommitRequest retry{request.group, request.node, request.generation, request.object_watermark};
+    for (const uint32_t index : indexes) retry.mutations.push_back(request.mutations[index]);
+    ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse retry_response, co_await SendCommit(retry));
+    for (size_t offset = 0; offset < indexes.size(); ++offset) {
+      response.mutation_results[indexes[offset]] = std::move(retry_response.mutation_results[offset]);
+    }
+    co_return Status();
   }
 
   Task<Status> CreateFiles(Results& results) {

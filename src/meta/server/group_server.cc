@@ -1,5 +1,6 @@
 #include "meta/server/group_server.h"
 
+#include "meta/query_loops/query_loop.h"
 #include "meta/server/witness_choice.h"
 #include "meta/shard/shard_service.h"
 
@@ -31,6 +32,11 @@ Task<Status> GroupServer::Open(GroupConfig config) {
   lease_handover_ = std::make_unique<LeaseHandover>(context_, *group_, [this] {
     return catalog_ ? catalog_->FindLeaseAuthority() : shard_service_->FindLeaseAuthority();
   });
+  if (shard_service_) {
+    replica_service_ =
+        std::make_unique<ReplicaService>(context_, *group_, *shard_service_, options_.shard_state.cache_bytes);
+    query_loops_ = QueryLoop::CreateGroup(context_, group_->id(), replica_service_->remote(), options_.shard);
+  }
   tasks_.Spawn(FollowDesiredMembers());
   co_return {};
 }

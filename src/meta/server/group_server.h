@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/loop_context.h"
+#include "cluster/worker_group.h"
 #include "meta/checks/object_auditor.h"
 #include "meta/server/call_relay.h"
 #include "meta/server/meta_server.h"
@@ -13,6 +14,7 @@
 
 namespace rowan {
 
+class ReplicaService;
 class ShardService;
 
 class GroupServer {
@@ -43,6 +45,9 @@ class GroupServer {
   std::unique_ptr<ShardService> shard_service_;
   std::unique_ptr<ObjectAuditor> auditor_;
   std::unique_ptr<LeaseHandover> lease_handover_;
+  // Of a shard.
+  std::unique_ptr<ReplicaService> replica_service_;
+  std::unique_ptr<WorkerGroup> query_loops_;
   TaskGroup tasks_;
 };
 

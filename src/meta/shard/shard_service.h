@@ -29,6 +29,9 @@ class ShardService {
   std::optional<Problem> FindMapProblem() { return map_check_service_.FindProblem(); }
   bool CheckLacksRecords() { return map_check_service_.CheckLacksRecords(); }
   bool IsCompactionBehind() { return IsLeading() && leadership_->compactor.is_behind(); }
+  // Query loops also call these two, with requests that they have decoded.
+  Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
+  Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
 
  private:
   // Exists while the shard leads. Destroying it cancels its tasks, so handlers keep no reference across a co_await.
@@ -87,9 +90,7 @@ class ShardService {
   template <typename Request>
   Task<Result<typename Request::Response>> HandleSpaceQuery(const PeerIdentity& peer, Request request);
   Task<Result<AuditPage>> HandleListAuditRecords(const PeerIdentity& peer, ListAuditRecordsRequest request);
-  Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<Empty>> HandleAwaitWatchers(const PeerIdentity& peer, AwaitWatchersRequest request);
-  Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);
   Task<Result<std::vector<Result<RecallNotice>>>> HandleWatchRecalls(const PeerIdentity& peer,
                                                                      WatchShardRecallsRequest request);

@@ -1,88 +1,44 @@
 // The part of ShardService that answers the queries of gateways, and grants leases on the answers.
 #include <algorithm>
 
-#include "lease/lease_keys.h"
+#include "meta/shard/answer_size.h"
+#include "meta/shard/lease_candidates.h"
 #include "meta/shard/shard_service.h"
 
 namespace rowan {
 namespace {
 
-constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
-// Even at their longest encoding, they fit into one message.
-constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
-
-size_t CountExtents(const VersionedAnswer& answer) {
-  const auto* map = answer.answer.ok() ? std::get_if<ExtentMap>(&*answer.answer) : nullptr;
-  return map != nullptr ? map->extents.size() : 0;
-}
-
 Task<Status> AnswerQueries(Shard& shard, const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
   answers.resize(queries.size());
   shard.state().queries().PrefetchAnswers(queries);
-  size_t extent_count = 0;
-  // The gateway then splits the batch, or reads the range in pages.
-  Status size_error;
+  AnswerSizeLimit size_limit;
   ROWAN_CO_RETURN_IF_ERROR(co_await shard.group().RunBatchReads(queries.size(), [&](size_t index) {
-    if (!size_error.ok()) return;
-    VersionedAnswer& answer = answers[index];
-    extent_count -= CountExtents(answer);
-    answer = shard.state().queries().AnswerQuery(queries[index]);
-    extent_count += CountExtents(answer);
-    if (answer.answer.code() == ErrorCode::kTooLarge) size_error = answer.answer.status();
-    if (extent_count > kMaxExtentsPerBatch) {
-      size_error = MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
-    }
+    if (!size_limit.status().ok()) return;
+    size_limit.Remove(answers[index]);
+    answers[index] = shard.state().queries().AnswerQuery(queries[index]);
+    size_limit.Add(answers[index]);
   }));
   ROWAN_CO_RETURN_IF_ERROR(shard.CheckStorage());
-  co_return size_error;
+  co_return size_limit.status();
 }
 
 // Without a `holder`, the leases are only offers. Returns true if any answer has got one.
-bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector<ViewQuery>& queries,
-                 std::vector<VersionedAnswer>& answers) {
-  bool has_granted = false;
+bool LeaseAnswers(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
+                  const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
+  std::vector<LeaseCandidate> candidates;
+  candidates.reserve(queries.size());
   for (size_t index = 0; index < queries.size(); ++index) {
     const ViewQuery& query = queries[index];
-    VersionedAnswer& answer = answers[index];
-    answer.lease =
-        leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false), query.view.volume);
-    if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
-      answer.lease =
-          leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true), query.view.volume);
-    }
     const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
-    if (watch != nullptr && answer.answer.ok() && !query.view.snapshot) {
-      answer.lease = leases.GrantWatch(holder, query.view.volume, *watch);
-    }
-    has_granted |= answer.lease.has_value();
-  }
-  return has_granted;
-}
-
-// As GrantLeases, but without the quiet period, for files that are often read right after they were written. A large
-// file that its writers have closed is leased whole, because a host reads ahead only under a lease. The lookup of any
-// other gets a lease on its name and permissions, which answers several later requests of the same system call.
-bool LeaseChangedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
-                       const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
-  bool has_granted = false;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const ViewQuery& query = queries[index];
-    VersionedAnswer& answer = answers[index];
-    const Attributes* file = GetAttributes(answer.answer);
-    if (file == nullptr || !S_ISREG(file->mode)) continue;
-    LeaseKeys file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
-    const LeaseKey whole_key = file_keys.subject;
-    if (!whole_key || (answer.lease && answer.lease->keys.subject == whole_key)) continue;
-    if (file->size < kMinStreamedFileBytes || !state.queries().IsFinished(query.view.volume, file->inode)) {
-      file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
-      if (answer.lease || file_keys.subject == whole_key) continue;
-    }
-    if (const std::optional<LeaseGrant> grant = leases.GrantAfterChange(holder, file_keys, query.view.volume)) {
-      answer.lease = grant;
-      has_granted = true;
+    if (watch == nullptr) {
+      AppendLeaseCandidate(state.queries(), query, answers[index], index, candidates);
+    } else if (answers[index].answer.ok() && !query.view.snapshot) {
+      answers[index].lease = leases.GrantWatch(holder, query.view.volume, *watch);
     }
   }
-  return has_granted;
+  const std::vector<std::optional<LeaseGrant>> grants = GrantLeases(leases, holder, candidates, std::nullopt);
+  for (size_t index = 0; index < grants.size(); ++index) answers[candidates[index].answer_index].lease = grants[index];
+  return std::ranges::any_of(answers, [](const VersionedAnswer& answer) { return answer.lease.has_value(); });
 }
 
 }  // namespace
@@ -97,8 +53,8 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
 
   Leadership& leadership = *leadership_;
   const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
-  bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
-  is_any_leasable |= LeaseChangedFiles(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
+  const bool is_any_leasable =
+      LeaseAnswers(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
   if (is_any_leasable && holder != request.lease_holder) {
     // A lease saves more than the quorum round that it needs.
     request.polls_followers = false;
