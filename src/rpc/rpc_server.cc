@@ -187,6 +187,7 @@ Duration RpcServer::GetQueueingDelay() const {
 RpcServer::SendProgressMap RpcServer::ListSendProgress() const {
   SendProgressMap connections;
   for (const ServerChannel& channel : state_->channels) {
+    if (channel.total_host_io_count() == 0) continue;  // Thousands of hosts may only probe a site.
     for (size_t lane = 0; lane < kLaneCount && channel.link() != nullptr; ++lane) {
       if (const std::optional<SendProgress> progress = channel.link()->GetSendProgress(static_cast<Lane>(lane))) {
         connections[{channel.link()->id(), lane}] = *progress;

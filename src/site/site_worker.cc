@@ -1,6 +1,7 @@
 #include "site/site_worker.h"
 
 #include "cluster/load_meter.h"
+#include "site/listed_xattrs.h"
 #include "site/site_storage.h"
 
 namespace rowan {
@@ -27,6 +28,7 @@ SiteWorker::SiteWorker(NodeContext context, const Shared& shared)
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleRead);
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandlePrefetch);
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleReadProvenPages);
+  context.rpc_server.Register(this, &SiteWorker::HandleListDirectory);
 }
 
 const std::vector<std::string>* SiteWorker::FindCachedChannels(View view) {
@@ -54,21 +56,45 @@ Task<Result<VersionedAnswer>> SiteWorker::HandleQuery(const PeerIdentity& peer, 
   const View view = request.query.view;
   const bool is_listing = std::holds_alternative<ReadDirectoryQuery>(request.query.query);
   return RunIfPermitted(peer, view,
-                        is_listing ? ListDirectory(std::move(request.query)) : RunQuery(std::move(request.query)));
+                        is_listing ? AnswerListing(std::move(request.query)) : RunQuery(std::move(request.query)));
 }
 
-Task<Result<VersionedAnswer>> SiteWorker::ListDirectory(ViewQuery query) {
-  const std::string key = EncodeToString(query.view) + EncodeToString(query.query);
+Task<Result<VersionedAnswer>> SiteWorker::AnswerListing(ViewQuery query) {
+  Result<ReleaseListing> listing = co_await ListDirectory({query.view, std::get<ReadDirectoryQuery>(query.query)});
+  if (listing.ok()) co_return VersionedAnswer{query.view.snapshot, Answer(std::move(listing->page))};
+  co_return co_await RunQuery(std::move(query));  // It tells an error of the view from one of the site.
+}
+
+Task<Result<ReleaseListing>> SiteWorker::HandleListDirectory(const PeerIdentity& peer,
+                                                             ListReleasedDirectoryRequest request) {
+  ++query_count_;
+  return RunIfPermitted(peer, request.view, ListDirectory(request));
+}
+
+Task<Result<ReleaseListing>> SiteWorker::ListDirectory(ListReleasedDirectoryRequest request) {
+  const std::string key = EncodeToString(request);
   if (const auto* cached = listings_.Find(key)) co_return co_await cached->Get();
   const auto listing = listings_.Insert(key, {});
-  listing_loads_.Spawn(LoadListing(key, std::move(query), listing));
+  listing_loads_.Spawn(LoadListing(key, request, listing));
   co_return co_await listing.Get();
 }
 
-Task<> SiteWorker::LoadListing(std::string key, ViewQuery query, Future<Result<VersionedAnswer>> listing) {
-  Result<VersionedAnswer> response = co_await RunQuery(std::move(query));
-  if (response.ok() && response->answer.ok()) {
-    listings_.Insert(key, listing, 1 + std::get<DirectoryPage>(*response->answer).entries.size());
+Task<> SiteWorker::LoadListing(std::string key, ListReleasedDirectoryRequest request,
+                               Future<Result<ReleaseListing>> listing) {
+  const auto read_listing = [request](SiteStorage& storage) -> Task<Result<ReleaseListing>> {
+    const auto answer_query = [&](Query query) -> Result<Answer> {
+      ROWAN_ASSIGN_OR_RETURN(VersionedAnswer response, storage.AnswerQuery({request.view, {}, std::move(query)}));
+      return std::move(response.answer);
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, answer_query(request.query));
+    ReleaseListing result{std::get<DirectoryPage>(std::move(answer))};
+    result.xattrs = CollectXattrs(result.page, answer_query);
+    co_return result;
+  };
+  Result<ReleaseListing> response = co_await shared_.storage.CallOrRun(context_.runtime, read_listing);
+  if (response.ok()) {
+    const size_t xattr_cost = EncodeToString(response->xattrs).size() / sizeof(DirectoryEntry);
+    listings_.Insert(key, listing, 1 + response->page.entries.size() + xattr_cost);
   } else {
     listings_.Erase(key);
   }

@@ -9,6 +9,7 @@
 #include "cluster/worker_group.h"
 #include "reader/file_reader.h"
 #include "rpc/schema/prefetch.h"
+#include "rpc/schema/release_listing.h"
 #include "runtime/batcher.h"
 #include "site/block_prover.h"
 #include "site/send_monitor.h"
@@ -37,6 +38,7 @@ class SiteWorker final : public Worker, private MapSource {
 
  private:
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
+  Task<Result<ReleaseListing>> HandleListDirectory(const PeerIdentity& peer, ListReleasedDirectoryRequest request);
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
   Task<Result<PrefetchResponse>> HandlePrefetch(const PeerIdentity& peer, PrefetchRequest request);
   Task<Result<PrefetchResponse>> ReadIfAdmitted(const PeerIdentity& peer, PrefetchRequest request);
@@ -50,8 +52,9 @@ class SiteWorker final : public Worker, private MapSource {
   Task<Result<std::vector<std::string>>> LoadChannels(View view);
   Status CheckAccess(const PeerIdentity& peer, const std::vector<std::string>& channels) const;
 
-  Task<Result<VersionedAnswer>> ListDirectory(ViewQuery query);
-  Task<> LoadListing(std::string key, ViewQuery query, Future<Result<VersionedAnswer>> listing);
+  Task<Result<VersionedAnswer>> AnswerListing(ViewQuery query);
+  Task<Result<ReleaseListing>> ListDirectory(ListReleasedDirectoryRequest request);
+  Task<> LoadListing(std::string key, ListReleasedDirectoryRequest request, Future<Result<ReleaseListing>> listing);
   Task<Result<VersionedAnswer>> RunQuery(ViewQuery query) override;
   Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
   // From the staged copy, or else from the stores (I9).
@@ -66,9 +69,9 @@ class SiteWorker final : public Worker, private MapSource {
   // A cache of the staged views, which is valid while `shared_.view_change_count` equals `view_change_count_`.
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
   uint64_t view_change_count_ = 0;
-  // By encoded view and query. Hosts that start together list the same directories, and only the main loop has the
+  // By encoded request. Hosts that start together list the same directories, and only the main loop has the
   // maps.
-  LruCache<std::string, Future<Result<VersionedAnswer>>> listings_;
+  LruCache<std::string, Future<Result<ReleaseListing>>> listings_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
   StoreHealth store_health_;
   ReplicaReader stores_;

@@ -1,5 +1,6 @@
 """What a release mount fetches ahead, and how much it may waste. Stopped sites show what a host already has."""
 
+import errno
 import os
 import random
 import sys
@@ -9,6 +10,7 @@ import pytest
 
 from harness import run_rowan, wait_until
 from harness.network import count_tcp_bytes
+from mount_support import expect_errno
 
 KIB, MIB = 1 << 10, 1 << 20
 
@@ -98,6 +100,33 @@ def test_successful_guesses_earn_the_siblings_of_large_files(show):
     assert show.check(host, *skin_names[:3])
     wait_for_bytes(host, sum(map(len, show.contents.values())))
     assert show.check_without_sites(host.path / "releases/1/assets", *skin_names)
+
+
+def test_xattrs_come_with_the_listing_and_follow_their_release(show):
+    for index in range(20):
+        show.write(f"frames/{index}.exr", 10)
+        os.setxattr(show.source / f"frames/{index}.exr", "user.DOSATTRIB", b"%d" % (index % 2))
+    large_value = random.randbytes(20 * KIB)
+    os.setxattr(show.source / "frames/0.exr", "user.thumbnail", large_value)
+    host = show.publish_and_mount()
+    os.setxattr(show.source / "frames/1.exr", "user.DOSATTRIB", b"changed")
+    show.cluster.run("release", "publish", "assets")
+    directories = [host.path / f"releases/{number}/assets/frames" for number in (1, 2)]
+
+    def read_xattrs(path):
+        with expect_errno(errno.ENODATA):
+            os.getxattr(path, "user.absent")
+        return {name: os.getxattr(path, name) for name in os.listxattr(path)}
+
+    assert [len(os.listdir(directory)) for directory in directories] == [20, 20]
+    # The listing omits large xattrs, which are cached once they have been read.
+    first_xattrs = read_xattrs(directories[0] / "0.exr")
+    show.cluster.kill_nodes("site-0")
+    assert first_xattrs == {"user.DOSATTRIB": b"0", "user.thumbnail": large_value}
+    assert read_xattrs(directories[0] / "0.exr") == first_xattrs
+    for index in range(1, 20):
+        assert read_xattrs(directories[0] / f"{index}.exr") == {"user.DOSATTRIB": b"%d" % (index % 2)}
+    assert read_xattrs(directories[1] / "1.exr") == {"user.DOSATTRIB": b"changed"}
 
 
 def test_no_prefetch_fetches_only_what_is_read(show):

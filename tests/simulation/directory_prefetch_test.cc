@@ -70,6 +70,28 @@ TEST_F(DirectoryPrefetchTest, CutOffHostDoesNotUseItsListing) {
               testing::Ne(ErrorCode::kNotFound));
 }
 
+TEST_F(DirectoryPrefetchTest, XattrsArePrefetchedWithTheAttributesAndRevoked) {
+  const auto set_xattr = [&](InodeId file, const std::string& name) {
+    ASSERT_THAT(Run(writer_->volume().Mutate(SetXattr{.inode = file, .name = name, .value = "red"})), IsOk());
+  };
+  for (size_t index = 0; index < kFileCount; ++index) {
+    set_xattr(Run(writer_->reader().RunQuery(LookupQuery{kRootInode, GetName(index)}))->inode, "user.color");
+  }
+  cluster_->simulator().RunFor(3s);
+  size_t miss_count = 0;
+  InodeId file;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    file = LookUp(GetName(index))->inode;
+    const TimePoint start_time = reader_->runtime().Now();
+    EXPECT_THAT(Run(reader_->reader().RunQuery(GetXattrQuery{file, "user.color"})), IsOkAndHolds("red"));
+    EXPECT_EQ(Run(reader_->reader().RunQuery(GetXattrQuery{file, "user.take"})).code(), ErrorCode::kNoAttribute);
+    miss_count += reader_->runtime().Now() != start_time;
+  }
+  EXPECT_LT(miss_count, kFileCount / 10);
+  set_xattr(file, "user.take");
+  EXPECT_THAT(Run(reader_->reader().RunQuery(GetXattrQuery{file, "user.take"})), IsOkAndHolds("red"));
+}
+
 TEST_F(DirectoryPrefetchTest, PrefetchedAttributesAreRevoked) {
   EXPECT_LT(CountMisses("", ErrorCode::kOk), kFileCount / 10);
   const InodeId file = LookUp(GetName(1))->inode;

@@ -19,6 +19,7 @@ constexpr size_t kMinSiblingsPerFetch = 128;
 // After this many listings without a lookup of a file, a walk is taken to need only the names, as that of `find` does.
 constexpr size_t kMaxListingsWithoutLookup = 16;
 constexpr size_t kMaxNameFetchCount = 8;
+constexpr size_t kMaxPrefetchedXattrCount = 4;
 constexpr size_t kMaxListingBytes = 12 * kMiB;
 constexpr size_t kListingOverheadBytes = 1024;
 constexpr size_t kNameOverheadBytes = 96;
@@ -206,11 +207,28 @@ Task<> DirectoryPrefetcher::FetchNames(SharedListing listing, LookupQuery lookup
   for (auto& names = listing->unfetched_names; includes_siblings && siblings.size() < sibling_count && !names.empty();
        names.pop_front()) {
     lookup.name = std::move(names.front());
-    if (listing->names.contains(lookup.name)) siblings.Spawn(reader_.Prefetch(lookup));
+    if (listing->names.contains(lookup.name)) siblings.Spawn(FetchSibling(lookup));
   }
   listing->fetched_name_count += siblings.size();
   co_await siblings.Join();
   listing->is_fetching_names = false;
+}
+
+Task<> DirectoryPrefetcher::FetchSibling(LookupQuery lookup) {
+  co_await reader_.Prefetch(lookup);
+  const std::optional<LeasedAttributes> leased = reader_.FindLeasedAttributes(lookup);
+  if (!leased || !leased->attributes.has_xattrs) co_return;
+  const InodeId inode = leased->attributes.inode;
+  const Result<Answer> answer = co_await reader_.QueryCommittedState(ListXattrsQuery{inode});
+  const auto* names = answer.ok() ? std::get_if<ListXattrsQuery::Answer>(&*answer) : nullptr;
+  if (names == nullptr) co_return;
+  TaskGroup values;
+  for (const std::string& name : *names) {
+    if (names->size() <= kMaxPrefetchedXattrCount || name.starts_with("system.")) {
+      values.Spawn(reader_.Prefetch(GetXattrQuery{inode, name}));
+    }
+  }
+  co_await values.Join();
 }
 
 // The reader passes the page to RecordPage.

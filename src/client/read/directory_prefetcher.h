@@ -1,6 +1,7 @@
 // Read-ahead within a leased directory. Once several lookups have missed the cache, it lists the directory, so that
-// absent names need no server, and looks up the siblings of names that were found, many per round trip. Once several
-// small files have been read, it reads their siblings. During a walk, it also fetches the directories that come next.
+// absent names need no server, and looks up the siblings of names that were found, with their xattrs, many per round
+// trip. Once several small files have been read, it reads their siblings. During a walk, it also fetches the
+// directories that come next.
 //
 // A listing belongs to one content_version of its directory, so it needs no lease of its own: it is fresh whenever the
 // directory's attributes are. This host's own changes advance it to the next version.
@@ -87,6 +88,8 @@ class DirectoryPrefetcher {
   void ChangeListing(InodeId directory, Version previous_version, Version version, const std::string* removed_name,
                      const std::string* added_name);
   Task<> FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings);
+  // Also fetches the inode's xattrs, because the kernel asks for the ACL, and `ls -l` for more, whenever it has any.
+  Task<> FetchSibling(LookupQuery lookup);
   Task<> FetchPage(SharedListing listing, uint32_t entry_count);
   Task<> FetchDirectory(InodeId directory);
 

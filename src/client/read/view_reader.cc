@@ -76,6 +76,9 @@ struct ViewReader::LeasedState {
       auto inode = FindAttributes(claim, volume, {xattr->inode});
       if (!inode) inode = FindAttributes(claim, volume, {xattr->inode, /*is_for_traversal=*/true});
       if (inode && !inode->first.has_xattrs) return MakeError(ErrorCode::kNoAttribute);
+      const AnswerCache::Entry* list = FindAnswer(claim, volume, ListXattrsQuery{xattr->inode});
+      const auto* names = list && list->answer.ok() ? std::get_if<ListXattrsQuery::Answer>(&*list->answer) : nullptr;
+      if (names != nullptr && std::ranges::count(*names, xattr->name) == 0) return MakeError(ErrorCode::kNoAttribute);
     }
     return std::nullopt;
   }

@@ -51,9 +51,20 @@ Task<DirectoryCache::SharedListing> DirectoryCache::GetListing(std::shared_ptr<V
   co_return co_await pending_listings_.at(key).Get();
 }
 
+Task<Result<DirectoryPage>> DirectoryCache::ReadPage(std::shared_ptr<ViewReader> reader, ReadDirectoryQuery query) {
+  if (sites_ == nullptr || sites_->feature_version() < kFeatureVersion5) co_return co_await reader->RunQuery(query);
+  query.accepts_empty_page = true;
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(ReleaseListing listing,
+                              co_await sites_->Call(ListReleasedDirectoryRequest{reader->view(), query}));
+    xattrs_.AddListing(reader->view().volume, listing);
+    if (listing.page.resume_cookie <= query.after_cookie) co_return std::move(listing.page);
+    query.after_cookie = listing.page.resume_cookie;
+  }
+}
+
 Task<> DirectoryCache::Fetch(std::shared_ptr<ViewReader> reader, InodeId directory) {
-  auto page =
-      co_await reader->RunQuery(ReadDirectoryQuery{.directory = directory, .max_entry_count = kFirstPageEntryCount});
+  auto page = co_await ReadPage(reader, {.directory = directory, .max_entry_count = kFirstPageEntryCount});
   const Key key{reader->view(), directory};
   const Future<SharedListing> fetched = std::move(pending_listings_.extract(key).mapped());
   if (!page.ok()) co_return fetched.Set(page.status());
@@ -84,8 +95,7 @@ Task<Result<DirectoryCache::Entries>> DirectoryCache::List(std::shared_ptr<ViewR
   if (first != cached.end() || listing->page.is_last) {
     co_return Entries{{first, cached.end()}, listing, listing->page.is_last};
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page,
-                            co_await reader->RunQuery(ReadDirectoryQuery{directory, after_cookie, max_entry_count}));
+  ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await ReadPage(reader, {directory, after_cookie, max_entry_count}));
   const auto storage = std::make_shared<DirectoryPage>(std::move(page));
   co_return Entries{storage->entries, storage, storage->is_last};
 }

@@ -11,6 +11,7 @@
 
 #include "base/lru_cache.h"
 #include "client/read/view_reader.h"
+#include "client/release/xattr_cache.h"
 
 namespace rowan {
 
@@ -23,6 +24,10 @@ class DirectoryCache {
   };
 
   DirectoryCache();
+
+  // For readers whose pool is `sites`: listings then bring the xattrs of their entries.
+  void SetSites(ServerPool& sites) { sites_ = &sites; }
+  XattrCache& xattrs() { return xattrs_; }
 
   // Also lists up to `descendant_count` directories below it, whole levels at a time.
   void Prefetch(std::shared_ptr<ViewReader> reader, InodeId directory, size_t descendant_count = 0);
@@ -45,8 +50,11 @@ class DirectoryCache {
 
   Task<SharedListing> GetListing(std::shared_ptr<ViewReader> reader, InodeId directory, size_t descendant_count);
   Task<> PrefetchDescendants(std::shared_ptr<ViewReader> reader, InodeId directory, size_t descendant_count);
+  Task<Result<DirectoryPage>> ReadPage(std::shared_ptr<ViewReader> reader, ReadDirectoryQuery query);
   Task<> Fetch(std::shared_ptr<ViewReader> reader, InodeId directory);
 
+  ServerPool* sites_ = nullptr;
+  XattrCache xattrs_;
   LruCache<Key, std::shared_ptr<const Listing>> listings_;
   // A fetch is shared by all that wait for it, and continues if they are cancelled.
   absl::flat_hash_map<Key, Future<SharedListing>> pending_listings_;

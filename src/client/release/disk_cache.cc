@@ -21,7 +21,8 @@ constexpr uint64_t kMaxSegmentBytes = 2 * kGiB;
 constexpr uint64_t kUnwrittenSegment = UINT64_MAX;
 constexpr size_t kMaxEntryBytes = 128 * kKiB;
 constexpr size_t kMinEntryCost = 16 * kKiB;
-constexpr size_t kMaxBatchBytes = 4 * kMiB;
+// One huge page stages a batch, and the next one reuses its buffers.
+constexpr size_t kMaxBatchBytes = 2 * kMiB;
 // The floor shares this file system.
 constexpr uint64_t kMinAvailablePercent = 5;
 // Spans many serial misses, because each batch costs two writes. Reads meanwhile use the queued data.

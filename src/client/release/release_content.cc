@@ -328,7 +328,7 @@ Task<Result<BufferList>> ReleaseContent::FetchFromGroup(ReleasedFile file, Prefe
 }
 
 Task<> ReleaseContent::CompleteBatch(Batch batch, uint64_t cost_bytes, Task<Result<BufferList>> fetch) {
-  Result<BufferList> data = co_await fetch;
+  const Result<BufferList> data = co_await fetch;
   window_bytes_ -= cost_bytes;
   queue_or_window_changed_.NotifyAll();
   for (const auto& [queued, run] : batch.runs) {
@@ -336,12 +336,12 @@ Task<> ReleaseContent::CompleteBatch(Batch batch, uint64_t cost_bytes, Task<Resu
     run->arrived.NotifyAll();
   }
   if (!data.ok() || data->size() != batch.byte_count) co_return co_await AbandonBatch(std::move(batch), data.code());
-  // A short slice would keep the whole receive buffer alive.
-  if (data->size() < kBatchBytes) data = BufferList(Buffer::Copy(data->Flatten().view()));
   prefetched_bytes_ += data->size();
   uint64_t offset = 0;
   for (const auto& [queued, run] : batch.runs) {
     run->data = data->Slice(std::exchange(offset, offset + run->range.length), run->range.length);
+    // A slice that stays unread would keep the whole receive buffer, and the next reply would fault a new one in.
+    if (run->is_guess || run->range.length < kMaskedBlockBytes) run->data = Buffer::Copy(run->data.Flatten().view());
     disk_cache_.Insert(queued.file.content, run->range.offset, run->data);
     if (gap_filler_) gap_filler_->RecordFetch(queued.file.content, run->range);
     resident_runs_.push_back({run, run->range.length, runtime_.Now()});

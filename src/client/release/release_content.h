@@ -158,7 +158,7 @@ class ReleaseContent {
   uint64_t& prefetched_bytes_ = runtime_.metrics().GetValue("client_prefetched_bytes_total");
   uint64_t credit_bytes_ = kInitialCreditBytes;
   LruCache<BlockKey, Block> blocks_;
-  // Oldest first. A run counts until it leaves, because the runs of a batch share their memory.
+  // Oldest first. A run counts until it leaves, even if it has been freed.
   std::deque<ResidentRun> resident_runs_;
   uint64_t resident_bytes_ = 0;
   std::array<std::deque<QueuedRange>, 4> queues_;  // By PrefetchKind.

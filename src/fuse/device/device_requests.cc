@@ -23,7 +23,7 @@ void DeviceConnection::StartReceiving() {
                                              static_cast<Handler&>(*this));
   for (RequestSlot* request : slots_->TakeInheritedSlots()) RepeatRequest(*request);
   if (inherited_init_) on_ready_();
-  threads_->Start(/*has_permanent_thread=*/file_system().HasConcurrentLookups());
+  threads_->Start(file_system().HasConcurrentLookups());
 }
 
 void DeviceConnection::RepeatRequest(RequestSlot& request) {

@@ -35,6 +35,10 @@ constexpr size_t kMaxLoopBatchCost = 256;
 constexpr size_t kLargeRequestCost = 32;
 // A larger reply costs as much to copy as to write.
 constexpr size_t kMaxCopiedReplyBytes = 32 * kKiB;
+// Threads read from when this many concurrent answers take less than the first window, until the second has fewer.
+constexpr size_t kModeAnswerCount = 512;
+constexpr Duration kThreadModeWindow = 50ms;
+constexpr Duration kLoopModeWindow = 250ms;
 constexpr Duration kUnmountCheckInterval = 1s;
 
 bool IsDestroyingBlockMount(pid_t thread_id) {
@@ -83,21 +87,55 @@ void DeviceThreads::RunUnmountMonitor(pid_t loop_thread_id) {
   }
 }
 
-void DeviceThreads::Start(bool has_permanent_thread) {
+void DeviceThreads::Start(bool has_concurrent_answers) {
+  has_concurrent_answers_ = has_concurrent_answers;
+  RestartThreads(/*has_permanent_thread=*/false);
+  loop_reading_.Spawn(RunReaders());
+}
+
+bool DeviceThreads::RestartThreads(bool has_permanent_thread) {
+  if (started_count_ > 0) {
+    JoinThreads();
+    started_count_ = 0;
+    is_stopping_ = false;  // If the connection has ended meanwhile, the next read fails too.
+    WriteRemainingReplies();
+  }
   min_thread_count_ = has_permanent_thread ? 1 : 0;
   max_thread_count_ = std::clamp(CountUsableCores() / kCoresPerThread, min_thread_count_,
                                  has_permanent_thread ? kMaxThreadCount : kMaxWriterCount);
   if (has_permanent_thread) ChangeActiveCount(+1);
-  if (started_count_ > 0) return;
-  min_thread_count_ = 0;  // The permanent thread may have failed to start.
-  max_thread_count_ = std::min(max_thread_count_, kMaxWriterCount);
-  loop_reading_.Spawn(ReadOnLoop());
+  return started_count_ >= min_thread_count_;
+}
+
+Task<> DeviceThreads::RunReaders() {
+  while (true) {
+    co_await ReadOnLoop();
+    if (is_stopping_) co_return;
+    if (RestartThreads(/*has_permanent_thread=*/true)) co_await ReadOnThreads();
+    if (is_stopping_) co_return;
+    RestartThreads(/*has_permanent_thread=*/false);
+  }
 }
 
 Task<> DeviceThreads::ReadOnLoop() {
   const auto watcher = runtime_.Watch(device_);
-  while (!is_stopping_) {
-    co_await (ReadBatchOnLoop(kMaxLoopBatchCost) ? runtime_.Yield() : watcher->WaitUntilReadable());
+  loop_answer_count_ = 0;
+  for (TimePoint start_time = EventLoop::Now(); !is_stopping_;) {
+    const bool has_more_requests = ReadBatchOnLoop(kMaxLoopBatchCost);
+    if (loop_answer_count_ >= kModeAnswerCount) {
+      loop_answer_count_ = 0;
+      const TimePoint now = EventLoop::Now();
+      if (now - std::exchange(start_time, now) < kThreadModeWindow) co_return;
+    }
+    co_await (has_more_requests ? runtime_.Yield() : watcher->WaitUntilReadable());
+  }
+}
+
+Task<> DeviceThreads::ReadOnThreads() {
+  for (size_t answer_count = kModeAnswerCount; answer_count >= kModeAnswerCount;) {
+    co_await runtime_.Sleep(kLoopModeWindow);
+    answer_count = 0;
+    for (Reader& reader : readers_) answer_count += reader.answer_count.exchange(0);
   }
 }
 
@@ -107,7 +145,12 @@ bool DeviceThreads::ReadBatchOnLoop(size_t max_cost) {
     RequestSlot* const slot = ReadRequest(loop_receive_slot_);
     if (slot == nullptr) return false;
     cost += slot->header.len < kLargeMessageBytes ? 1 : kLargeRequestCost;
-    handler_.HandleRequest(slots_.MoveRequest(*slot));
+    if (has_concurrent_answers_ && handler_.TryAnswerConcurrently(*slot)) {
+      slot->Clear();
+      ++loop_answer_count_;
+    } else {
+      handler_.HandleRequest(slots_.MoveRequest(*slot));
+    }
   }
   return true;
 }
@@ -241,6 +284,7 @@ bool DeviceThreads::ReceiveRequest(Reader& reader) {
   }
   if (min_thread_count_ > 0 && handler_.TryAnswerConcurrently(*slot)) {
     slot->Clear();
+    reader.answer_count.fetch_add(1, std::memory_order_relaxed);
     return true;
   }
   RequestSlot& request = slots_.MoveRequest(*slot);

@@ -5,7 +5,9 @@
 //
 //   The loop reads    Requests keep the kernel's order, so none overtakes the RELEASE that ends a flock. Threads only
 //                     write replies.
-//   Threads read      For a file system that answers lookups concurrently, and whose requests need no order.
+//   Threads read      For a file system that answers lookups concurrently, and whose requests need no order. Each
+//                     other request then costs one more wake-up, so this mode lasts only while such lookups are
+//                     frequent.
 //
 // The kernel wakes a sleeping reader under the lock of its queue, which costs two thirds of its throughput. So only one
 // reader ever sleeps on the device: the loop, or else a permanent thread. Extra threads start under load, poll, and
@@ -44,8 +46,8 @@ class DeviceThreads {
   DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& slots, Handler& handler);
   ~DeviceThreads();
 
-  // A permanent thread lets TryAnswerConcurrently run while the loop is busy, but costs other requests CPU time.
-  void Start(bool has_permanent_thread);
+  // Without `has_concurrent_answers`, the loop always reads and TryAnswerConcurrently is never called.
+  void Start(bool has_concurrent_answers);
   // For a block mount. The thread that drops the last reference to a lazily unmounted one waits for the reply to
   // DESTROY, and that may be the loop, in a read of /proc. So another thread answers in that case.
   void StartUnmountMonitor();
@@ -73,11 +75,17 @@ class DeviceThreads {
     // For the measurement of its load.
     TimePoint window_start_time;
     Duration busy_time{};
+    std::atomic<size_t> answer_count = 0;  // Of TryAnswerConcurrently.
     std::condition_variable activated;
     std::thread thread;
   };
 
+  Task<> RunReaders();
+  // These return when the other mode is due, or the connection has ended.
   Task<> ReadOnLoop();
+  Task<> ReadOnThreads();
+  // Replaces the running threads. Returns false if the permanent thread has failed to start.
+  bool RestartThreads(bool has_permanent_thread);
   // Returns false if the device has become empty.
   bool ReadBatchOnLoop(size_t max_cost);
   void WriteRemainingReplies();
@@ -102,6 +110,9 @@ class DeviceThreads {
   const int device_;
   RequestSlots& slots_;
   Handler& handler_;
+  bool has_concurrent_answers_ = false;
+  size_t loop_answer_count_ = 0;  // Of TryAnswerConcurrently.
+  // They change only while no thread runs.
   size_t min_thread_count_ = 0;
   size_t max_thread_count_ = 0;
   // Ends the permanent thread's sleep.

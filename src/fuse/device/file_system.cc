@@ -46,13 +46,13 @@ Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, 
 
 Task<Status> FileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
   if (!MayHaveXattrs(node)) co_return MakeError(ErrorCode::kNoAttribute);
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::string value, co_await QueryInode(node, GetXattrQuery{.name = std::move(name)}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string value, co_await QueryXattr(node, std::move(name)));
   co_return ReplyXattr(request, value, capacity);
 }
 
 Task<Status> FileSystem::ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity) {
   if (!MayHaveXattrs(node)) co_return ReplyXattr(request, "", capacity);
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await QueryInode(node, ListXattrsQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await QueryXattrNames(node));
   std::string list;
   for (const std::string& name : names) {
     if (!name.starts_with("trusted.") || fuse_req_ctx(request)->uid == 0) list.append(name).push_back('\0');

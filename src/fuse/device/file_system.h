@@ -62,6 +62,12 @@ class FileSystem {
   virtual Task<Result<BufferList>> ReadRange(fuse_ino_t /*node*/, const InodeLocation& location, ByteRange range) {
     return location.reader->Read(location.inode, range);
   }
+  virtual Task<Result<std::string>> QueryXattr(fuse_ino_t node, std::string name) {
+    return QueryInode(node, GetXattrQuery{.name = std::move(name)});
+  }
+  virtual Task<Result<std::vector<std::string>>> QueryXattrNames(fuse_ino_t node) {
+    return QueryInode(node, ListXattrsQuery{});
+  }
   // Of any length. It is short only at the end of the file.
   Task<Result<BufferList>> ReadFully(fuse_ino_t node, ByteRange whole_range);
 

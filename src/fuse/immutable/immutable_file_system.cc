@@ -239,6 +239,16 @@ const Attributes* ImmutableFileSystem::FindFixedAttributes(fuse_ino_t id) const 
   return node != nullptr ? &node->attributes : nullptr;
 }
 
+Task<Result<std::string>> ImmutableFileSystem::QueryXattr(fuse_ino_t node, std::string name) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
+  co_return co_await directories_.xattrs().GetValue(location.reader, FindNode(node)->attributes, std::move(name));
+}
+
+Task<Result<std::vector<std::string>>> ImmutableFileSystem::QueryXattrNames(fuse_ino_t node) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
+  co_return co_await directories_.xattrs().ListNames(location.reader, FindNode(node)->attributes);
+}
+
 Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(directory));

@@ -84,6 +84,8 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
 
  private:
   const Attributes* FindFixedAttributes(fuse_ino_t node) const override;
+  Task<Result<std::string>> QueryXattr(fuse_ino_t node, std::string name) override;
+  Task<Result<std::vector<std::string>>> QueryXattrNames(fuse_ino_t node) override;
   // Runs `kHandler`, and after kStale repeats it with each of the node's other trees.
   template <auto kHandler, typename... Arguments>
   Task<Status> RunOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments);

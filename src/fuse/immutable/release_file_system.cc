@@ -42,7 +42,9 @@ ReleaseFileSystem::ReleaseFileSystem(DeviceConnection& connection, ReleaseClient
       mount_time_(runtime().GetWallTime()),
       pins_(runtime(), &connection.retained_memory(), std::move(channel_key)),
       job_tag_(ComputeJobTag(connection.options().mount_point)),
-      open_releases_(connection.runtime(), connection.options().mount_point) {}
+      open_releases_(connection.runtime(), connection.options().mount_point) {
+  directories().SetSites(sites);
+}
 
 // Pinned jobs outlive the mount, and continue on its successor.
 ReleaseFileSystem::~ReleaseFileSystem() {
