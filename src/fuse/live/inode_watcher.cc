@@ -23,6 +23,11 @@ constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRefreshRetryDelay = 4ms;
 constexpr Duration kMaxOpenRetryDelay = 128ms;
 constexpr Duration kOpenRetryPause = 5s;
+// Up to this many uncovered inodes are all polled, without a recovery.
+constexpr size_t kMaxPolledInodeCount = 32;
+// For this long, a recovery tries one inode at growing delays. Then it polls kMaxPolledInodeCount in each sweep.
+constexpr Duration kFastRecoveryDuration = 2s;
+constexpr Duration kMaxRecoveryDelay = 100ms;
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
@@ -78,6 +83,7 @@ void InodeWatcher::Start() {
 void InodeWatcher::Stop() {
   is_running_ = false;
   sweep_.Cancel();
+  recovery_.Cancel();
   refreshes_.Cancel();
   for (const auto& [id, inode] : inodes_) MarkUncovered(*inode);
 }
@@ -270,7 +276,16 @@ Task<> InodeWatcher::ReplaceReturnedLeases(InodeId removed_inode) {
 // Not a coroutine: the inodes stop being covered before this returns.
 Task<> InodeWatcher::Drop(std::vector<LeaseKey> keys) {
   std::vector<SharedInode> inodes;
-  if (std::ranges::count(keys, kAllLeaseKeys) > 0) {
+  const bool drops_all = std::ranges::count(keys, kAllLeaseKeys) > 0;
+  if (drops_all && CanWatch() && inodes_.size() > kMaxPolledInodeCount) {
+    for (const auto& [id, inode] : inodes_) {
+      MarkUncovered(*inode);
+      if (inode->is_refreshing) RequestRefresh(inode);
+    }
+    StartRecovery();
+    return WaitForRecoveryPass(started_pass_count_ + 1);
+  }
+  if (drops_all) {
     for (const auto& [id, inode] : inodes_) inodes.emplace_back(inode)->prefers_lease = true;
   } else {
     for (const LeaseKey key : keys) {
@@ -413,6 +428,55 @@ Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
   co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);
 }
 
+void InodeWatcher::StartRecovery() {
+  recovery_start_time_ = runtime_.Now();
+  needs_recovery_pass_ = true;
+  recovery_changed_.NotifyAll();
+  if (recovery_.size() == 0) recovery_.Spawn(RunRecovery());
+}
+
+Task<> InodeWatcher::RunRecovery() {
+  while (needs_recovery_pass_ || uncovered_inodes_.size() > kMaxPolledInodeCount) {
+    needs_recovery_pass_ = false;
+    ++started_pass_count_;
+    const Duration age = runtime_.Now() - recovery_start_time_;
+    const bool is_fast = age < kFastRecoveryDuration;
+    if (co_await RefreshUncoveredInodes(is_fast ? 1 : kMaxPolledInodeCount)) co_await RefreshUncoveredInodes(SIZE_MAX);
+    finished_pass_count_ = started_pass_count_;
+    recovery_changed_.NotifyAll();
+    if (needs_recovery_pass_ || uncovered_inodes_.size() <= kMaxPolledInodeCount) continue;
+    const Duration delay = is_fast ? std::clamp(age, kMinRetryDelay, kMaxRecoveryDelay) : kSweepInterval;
+    co_await WaitUntil(runtime_, recovery_changed_, runtime_.Now() + delay);
+  }
+}
+
+Task<> InodeWatcher::WaitForRecoveryPass(uint64_t pass_count) {
+  const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
+  while (finished_pass_count_ < pass_count && co_await WaitUntil(runtime_, recovery_changed_, deadline)) {
+  }
+}
+
+Task<bool> InodeWatcher::RefreshUncoveredInodes(size_t max_count) {
+  std::vector<std::pair<SharedInode, uint64_t>> requests;
+  for (size_t count = 0; count < uncovered_inodes_.size() && requests.size() < max_count; ++count) {
+    const auto next = uncovered_inodes_.upper_bound(last_sampled_inode_);
+    last_sampled_inode_ = *(next != uncovered_inodes_.end() ? next : uncovered_inodes_.begin());
+    const SharedInode& inode = inodes_.at(last_sampled_inode_);
+    if (inode->is_refreshing) continue;
+    inode->prefers_lease = true;
+    RequestRefresh(inode);
+    requests.emplace_back(inode, inode->request_count);
+  }
+  const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
+  for (const auto& [inode, request_count] : requests) {
+    while (inode->satisfied_request_count < request_count && !inode->handles.empty() && !needs_recovery_pass_ &&
+           co_await WaitUntil(runtime_, inode->changed, deadline)) {
+    }
+  }
+  co_return !needs_recovery_pass_ &&
+      std::ranges::any_of(requests, [](const auto& request) { return request.first->is_covered; });
+}
+
 Task<> InodeWatcher::SweepInodes() {
   while (true) {
     co_await runtime_.Sleep(kSweepInterval);
@@ -429,6 +493,10 @@ Task<> InodeWatcher::SweepInodes() {
       last_checked_inode_ = inode.inode;
       if (inode.is_covered && FindCover(inode.inode, inode.GetUsage())) break;
       MarkUncovered(inode);
+    }
+    if (CanWatch() && uncovered_inodes_.size() > kMaxPolledInodeCount) {
+      if (recovery_.size() == 0) StartRecovery();
+      continue;
     }
     for (const InodeId id : uncovered_inodes_) {
       if (const SharedInode& inode = inodes_.at(id); !inode->is_refreshing) RequestRefresh(inode);

@@ -5,6 +5,9 @@
 // precedes any other host's change. A revocation or a notice is acknowledged only after a *refresh*, which updates the
 // kernel, and after a revocation first acquires a watch. So another host's change returns only once the kernel has it.
 // An inode that cannot be covered, as without leases, is polled.
+//
+// When many inodes lose their covers together, a *recovery* refreshes only a sample of them until one is covered again.
+// So a server that refuses grants gets a few queries from each host, however many files are open.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -124,6 +127,11 @@ class InodeWatcher final : public ExternalCache {
   Task<bool> Refresh(const SharedInode& inode);
   Task<> RefreshAfterReply(SharedInode inode, MutationReply reply, PendingReplies pending_reply,
                            std::function<void()> invalidate_permissions);
+  void StartRecovery();
+  Task<> RunRecovery();
+  Task<> WaitForRecoveryPass(uint64_t pass_count);
+  // Refreshes the next `max_count` uncovered inodes, and returns whether that has covered any.
+  Task<bool> RefreshUncoveredInodes(size_t max_count);
   Task<> SweepInodes();
 
   Runtime& runtime_;
@@ -140,9 +148,16 @@ class InodeWatcher final : public ExternalCache {
   std::set<InodeId> uncovered_inodes_;
   std::vector<SharedInode> returned_inodes_;
   InodeId last_checked_inode_;
+  InodeId last_sampled_inode_;
+  TimePoint recovery_start_time_;
+  uint64_t started_pass_count_ = 0;  // Of recoveries.
+  uint64_t finished_pass_count_ = 0;
+  bool needs_recovery_pass_ = false;
+  WaitQueue recovery_changed_;
   LruCache<InodeId, TimePoint> budget_reset_times_;  // When the inode has its whole budget for slow refreshes again.
   Semaphore refresh_slots_;
   TaskGroup refreshes_;
+  TaskGroup recovery_;
   TaskGroup sweep_;
 };
 
