@@ -120,7 +120,7 @@ end:
      }
 #endif
 
-  /* Grants, which a revocation can overtake. */
+  /* Grants and revocations overtake each other. What was cached under a lease stays when it is granted again. */
   :: atomic { read_stage == 0 -> read_stage = 1; ticket_term = leader_term; ticket_time = SETTLED_TIME }
   :: atomic { read_stage == 1 -> read_stage = 2; read_value = published_value }
   :: atomic { read_stage == 2 && !has_relay_grant && relay_term == leader_term ->
@@ -143,9 +143,9 @@ end:
 #ifdef MUTATION_NO_GRANT_COUNT_CHECK
        :: relay_grant_term == relay_term ->
 #else
-       :: relay_grant_term == relay_term && relay_grant_count == relay_received ->
+       :: relay_grant_term == relay_term && relay_grant_count >= relay_received ->
 #endif
-          relay_holds = true; relay_value = relay_grant_value
+          relay_value = (relay_holds -> relay_value : relay_grant_value); relay_holds = true
        :: true
        fi;
        has_relay_grant = false; relay_grant_term = 0; relay_grant_count = 0; relay_grant_value = 0
@@ -155,7 +155,8 @@ end:
      }
   :: atomic { has_client_grant ->
        if
-       :: client_grant_count == client_received -> client_holds = true; client_value = client_grant_value
+       :: client_grant_count >= client_received ->
+          client_value = (client_holds -> client_value : client_grant_value); client_holds = true
        :: true
        fi;
        has_client_grant = false; client_grant_count = 0; client_grant_value = 0
