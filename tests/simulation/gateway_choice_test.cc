@@ -57,6 +57,18 @@ TEST_F(GatewayChoiceTest, SessionsOfDifferentShardsUseDifferentGateways) {
   for (const auto& [address, count] : counts) EXPECT_FALSE(other_counts.contains(address)) << address;
 }
 
+TEST_F(GatewayChoiceTest, IdleSessionsOfACrowdedVolumeUseMoreGateways) {
+  StartFarm();
+  SimulatedClient& client = MountVolume();
+  const Address gateway = client.pool().current_address();
+  const Generation generation = *Run(client.pool().Call(GetGenerationRequest{volume_.id}));
+  for (size_t count = 0; count < 600; ++count) {
+    const MutateRequest request{generation, {.volume = volume_.id, .sequence = 1, .operation = OpenSession{}}};
+    ASSERT_THAT(Run(client.pool().rpc_client().Call(gateway, request, 5s)), IsOk());
+  }
+  EXPECT_GT(CountSessions(MountVolumes(60)).size(), 8);
+}
+
 TEST_F(GatewayChoiceTest, NamedGatewayIsKept) {
   StartFarm();
   for (const Endpoint& gateway : cluster_->ListEndpoints(NodeKind::kGateway)) {

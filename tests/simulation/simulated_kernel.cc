@@ -178,6 +178,13 @@ Task<Status> SimulatedKernel::Close(Thread& thread, File file) {
   co_return flush.status();
 }
 
+Task<Status> SimulatedKernel::SetFlock(Thread& thread, File file, int type) {
+  thread.call = {};
+  const fuse_lk_in arguments{
+      .fh = file.handle, .owner = file.handle, .lk = {.type = static_cast<uint32_t>(type)}, .lk_flags = FUSE_LK_FLOCK};
+  co_return (co_await SendRequest(thread, FUSE_SETLKW, file.node, EncodeStruct(arguments))).status();
+}
+
 Task<Status> SimulatedKernel::TryRename(Thread& thread, std::string source, std::string target) {
   ROWAN_CO_RETURN_IF_ERROR(co_await WalkPath(thread, CallKind::kRename, ""));
   ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t node, co_await LookUpName(thread, source));

@@ -35,6 +35,8 @@ class SimulatedKernel final : public FuseConnection {
   // As fanotify does, without a lookup or a check.
   Task<Result<File>> OpenUnchecked(Thread& thread, uint64_t node, uint32_t flags = O_RDONLY);
   Task<Status> Close(Thread& thread, File file);
+  // A blocking `flock`. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
+  Task<Status> SetFlock(Thread& thread, File file, int type);
   Task<Status> Rename(Thread& thread, std::string source, std::string target);
   // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each.
   Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes);

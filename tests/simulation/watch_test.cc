@@ -1,0 +1,233 @@
+// What the watches of open files cost in messages, and whom a silent host delays.
+#include "simulation/mount_scenario.h"
+
+namespace rowan {
+namespace {
+
+class WatchTest : public MountScenarioTest {
+ protected:
+  void SetUp() override {
+    StartCluster({.configure = [](NodeConfig& config) { config.meta.catalog.shards_per_cell = 1; }});
+    writer_ = &MountVolume({.preferred_server = "gateway-0"});
+  }
+
+  InodeId CreateFile(const std::string& name) { return CreateWrittenFile(*writer_, name); }
+  // Returns the new size.
+  uint64_t GrowFile(InodeId file) {
+    EXPECT_THAT(Run(writer_->WritePattern(file, {size_, 8}, 1)), IsOk());
+    return size_ += 8;
+  }
+  uint64_t GetLeaderMetric(const std::string& name) {
+    return cluster_->GetMetric(name, cluster_->FindLeader(volume_.group));
+  }
+  Task<Duration> MeasureWrite(SimulatedClient& client, InodeId file) {
+    const TimePoint start_time = cluster_->runtime().Now();
+    EXPECT_THAT(co_await client.WritePattern(file, kRange, 2), IsOk());
+    co_return cluster_->runtime().Now() - start_time;
+  }
+  // Writes `file` while a holder of it is paused, together with files of other hosts.
+  void ExpectOnlyItsWriterToWait(InodeId file, SimulatedHost& holder);
+
+  SimulatedClient* writer_ = nullptr;
+  uint64_t size_ = kMiB;
+};
+
+void WatchTest::ExpectOnlyItsWriterToWait(InodeId file, SimulatedHost& holder) {
+  cluster_->CreateVolume("other");
+  std::vector<std::pair<SimulatedClient*, InodeId>> others;
+  for (size_t index = 0; index < 8; ++index) {
+    SimulatedClient& other = MountVolume({.preferred_server = "gateway-0"}, index % 2 == 0 ? kVolumeName : "other");
+    others.emplace_back(&other, CreateWrittenFile(other, fmt::format("frame-{}", index)));
+  }
+  // So that all mutations leave the gateway in one batch.
+  cluster_->simulator().SetNetworkLatency({});
+  for (const std::string& store : cluster_->ListNodes(NodeKind::kStore)) GetHost(store).SetDiskLatency({});
+  const auto change_size = [this](SimulatedClient& client, InodeId inode) -> Task<Duration> {
+    const TimePoint start_time = cluster_->runtime().Now();
+    EXPECT_THAT(co_await client.volume().Mutate(SetAttributes{.inode = inode, .size = kMiB}), IsOk());
+    co_return cluster_->runtime().Now() - start_time;
+  };
+  holder.Pause(/*freezes_clock=*/false);
+  const uint64_t deferred_count = cluster_->GetMetric("attachment_deferred_mutations_total");
+  std::vector<Future<Duration>> delays;
+  for (const auto& [other, inode] : others) delays.push_back(Start(change_size(*other, inode)));
+  EXPECT_GT(Run(change_size(*writer_, file)), kLeaseDuration / 2);
+  for (const Future<Duration>& delay : delays) EXPECT_LT(Run(delay.Get()), kLeaseDuration / 8);
+  EXPECT_GT(cluster_->GetMetric("attachment_deferred_mutations_total"), deferred_count);
+  EXPECT_LT(Run(MeasureWrite(*writer_, file)), kLeaseDuration / 8) << "it waited for the paused host again";
+  holder.Resume();
+}
+
+TEST_F(WatchTest, ChangeCostsTheLeaderOneNoticePerGatewayAndEachHostOneRequest) {
+  constexpr size_t kHostCount = 12;
+  constexpr size_t kChangeCount = 50;
+  const InodeId file = CreateFile("log");
+  for (size_t index = 0; index < kHostCount; ++index) OpenFile(AddMount(fmt::format("gateway-{}", index % 2)), "log");
+  cluster_->RunFor(1s);
+  GrowFile(file);
+  cluster_->RunFor(1s);
+
+  const TimePoint start_time = cluster_->runtime().Now();
+  const uint64_t query_count = CountRequests("Query");
+  const uint64_t sync_count = CountRequests("SyncClientLeases");
+  const uint64_t notice_count = GetLeaderMetric("lease_notices_total");
+  const uint64_t revocation_count = cluster_->GetMetric("lease_revocations_total");
+  for (size_t index = 0; index < kChangeCount; ++index) {
+    const uint64_t size = GrowFile(file);
+    for (Mount& mount : mounts_) ASSERT_EQ(mount.kernel.GetCachedSize(file.value()), size);
+  }
+  EXPECT_EQ(CountRequests("Query"), query_count);
+  EXPECT_EQ(GetLeaderMetric("lease_notices_total") - notice_count, 2 * kChangeCount);
+  EXPECT_EQ(cluster_->GetMetric("lease_revocations_total"), revocation_count);
+  // A renewal that delivers a notice first adds an acknowledgement.
+  const uint64_t renewal_count = (cluster_->runtime().Now() - start_time) / (kLeaseDuration / 4) + 1;
+  EXPECT_LE(CountRequests("SyncClientLeases") - sync_count, kHostCount * (kChangeCount + 2 * renewal_count));
+}
+
+TEST_F(WatchTest, WatchesEndAfterTheCloseAndAWriterThatRemainsGetsNoNotices) {
+  const InodeId file = CreateFile("log");
+  Mount& appender = AddMount();
+  Mount& reader = AddMount();
+  Mount& remote_reader = AddMount("gateway-1");
+  const auto appended_file = OpenFile(appender, "log", O_RDWR | O_APPEND);
+  const auto append = [&] {
+    ASSERT_THAT(Run(appender.kernel.Write(appender.thread, appended_file, 0, "x", 1)), IsOk());
+  };
+  const auto read_file = OpenFile(reader, "log");
+  const auto remote_file = OpenFile(remote_reader, "log");
+  cluster_->RunFor(1s);
+  for (size_t count = 0; count < 2; ++count) append();
+  ASSERT_THAT(Run(reader.kernel.Close(reader.thread, read_file)), IsOk());
+  ASSERT_THAT(Run(remote_reader.kernel.Close(remote_reader.thread, remote_file)), IsOk());
+  cluster_->RunFor(1s);
+  append();
+
+  const uint64_t notice_count = cluster_->GetMetric("lease_notices_total");
+  for (size_t count = 0; count < 10; ++count) append();
+  EXPECT_EQ(cluster_->GetMetric("lease_notices_total"), notice_count);
+  const uint64_t size = GrowFile(file);
+  EXPECT_EQ(appender.kernel.GetCachedSize(file.value()), size);
+  OpenFile(reader, "log");
+  append();
+  EXPECT_EQ(reader.kernel.GetCachedSize(file.value()), size + 1);
+}
+
+TEST_F(WatchTest, RefusedWriteLeaseAddsNoRoundToEachWrite) {
+  constexpr size_t kWriteCount = 20;
+  CreateFile("log");
+  Mount& reader = AddMount("gateway-1");
+  const auto read_file = OpenFile(reader, "log");
+  Mount& appender = AddMount("gateway-0", /*uses_write_back=*/true);
+  const auto file = OpenFile(appender, "log", O_WRONLY | O_APPEND);
+  const auto append = [&] { ASSERT_THAT(Run(appender.kernel.Write(appender.thread, file, 0, "x", 1)), IsOk()); };
+  cluster_->RunFor(1s);
+  for (size_t count = 0; count < 2; ++count) append();
+
+  const auto count_rounds = [&] {
+    return GetLeaderMetric("lease_notices_total") + GetLeaderMetric("lease_revocations_total");
+  };
+  const uint64_t round_count = count_rounds();
+  for (size_t count = 0; count < kWriteCount; ++count) append();
+  EXPECT_LE(count_rounds() - round_count, kWriteCount + 1);
+
+  ASSERT_THAT(Run(reader.kernel.Close(reader.thread, read_file)), IsOk());
+  cluster_->RunFor(100ms);
+  for (size_t count = 0; count < 3; ++count) append();
+  const uint64_t mutation_count = CountRequests("Mutate");
+  for (size_t count = 0; count < kWriteCount; ++count) append();
+  EXPECT_LT(CountRequests("Mutate") - mutation_count, kWriteCount / 2) << "the appends are not buffered";
+}
+
+TEST_F(WatchTest, SilentWatcherDelaysNoOtherMutationOfTheCommit) {
+  const InodeId file = CreateFile("log");
+  Mount& watcher = AddMount();
+  OpenFile(watcher, "log", O_RDWR);
+  cluster_->RunFor(1s);
+  ExpectOnlyItsWriterToWait(file, watcher.client.host());
+  cluster_->RunFor(1s);
+  EXPECT_EQ(watcher.kernel.GetCachedSize(file.value()), kMiB);
+}
+
+TEST_F(WatchTest, SilentLeaseHolderDelaysNoOtherMutationOfTheCommit) {
+  const InodeId file = CreateFile("texture");
+  SimulatedClient& holder = MountVolume({.preferred_server = "gateway-1"});
+  for (size_t count = 0; count < 3; ++count) {
+    cluster_->RunFor(500ms);
+    ASSERT_THAT(Run(holder.reader().RunQuery(GetAttributesQuery{file})), IsOk());
+  }
+  ASSERT_TRUE(holder.reader().FindLeasedAttributes(GetAttributesQuery{file}));
+  ExpectOnlyItsWriterToWait(file, holder.host());
+  EXPECT_EQ(Run(holder.reader().RunQuery(GetAttributesQuery{file}))->size, kMiB);
+}
+
+TEST_F(WatchTest, QuotaChangeAndDeletionOfAnotherVolumeRevokeNothing) {
+  const VolumeInfo other = cluster_->CreateVolume("other");
+  ASSERT_EQ(other.group, volume_.group);
+  Mount& mount = AddMount();
+  for (const uint32_t flags : {O_RDONLY, O_RDWR}) {
+    CreateFile(std::to_string(flags));
+    cluster_->RunFor(1s);
+    OpenFile(mount, std::to_string(flags), flags);
+  }
+  cluster_->RunFor(1s);
+  const uint64_t revocation_count = cluster_->GetMetric("lease_revocations_total");
+  const uint64_t query_count = CountRequests("Query");
+  for (const VolumeId volume : {other.id, volume_.id}) {
+    const ResizeShardVolumeRequest request{.group = other.group, .volume = volume, .quota_bytes = kGiB};
+    ASSERT_THAT(Run(cluster_->CallShard(request)), IsOk());
+  }
+  ASSERT_THAT(Run(cluster_->CallShard(DeleteShardVolumeRequest{other.group, other.id})), IsOk());
+  cluster_->RunFor(1s);
+  EXPECT_EQ(cluster_->GetMetric("lease_revocations_total"), revocation_count);
+  EXPECT_EQ(CountRequests("Query"), query_count);
+}
+
+enum class Event : uint8_t { kLeaderFailure, kLeaderStop, kGatewayFailure, kHostPause };
+
+class WatchEventTest : public WatchTest, public testing::WithParamInterface<Event> {};
+
+TEST_P(WatchEventTest, OpenFilesSettleWithFewQueries) {
+  constexpr size_t kFileCount = 300;
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < kFileCount; ++index) files.push_back(*Run(writer_->CreateFile(std::to_string(index))));
+  for (size_t count = 0; count < 3; ++count) {
+    Mount& mount = AddMount("gateway-1");
+    for (size_t index = 0; index < kFileCount; ++index) OpenFile(mount, std::to_string(index));
+  }
+  cluster_->RunFor(2s);
+
+  const uint64_t query_count = CountRequests("Query");
+  const std::string leader = cluster_->FindLeader(volume_.group);
+  switch (GetParam()) {
+    case Event::kLeaderFailure:
+      GetHost(leader).CutPower();
+      break;
+    case Event::kLeaderStop:
+      ASSERT_THAT(Run(cluster_->StopNode(leader)), IsOk());
+      break;
+    case Event::kGatewayFailure:
+      GetHost("gateway-1").CutPower();
+      break;
+    case Event::kHostPause:
+      for (Mount& mount : mounts_) mount.client.host().Pause(/*freezes_clock=*/false);
+      cluster_->RunFor(7s);
+      for (Mount& mount : mounts_) mount.client.host().Resume();
+      break;
+  }
+  cluster_->RunFor(2s);
+  const uint64_t settled_count = CountRequests("Query");
+  EXPECT_LE(settled_count - query_count, 2 * kFileCount * mounts_.size());
+  cluster_->RunFor(2s);
+  EXPECT_EQ(CountRequests("Query"), settled_count);
+  for (const InodeId file : {files.front(), files.back()}) {
+    const uint64_t size = GrowFile(file);
+    for (Mount& mount : mounts_) EXPECT_EQ(mount.kernel.GetCachedSize(file.value()), size);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Events, WatchEventTest,
+                         testing::Values(Event::kLeaderFailure, Event::kLeaderStop, Event::kGatewayFailure,
+                                         Event::kHostPause));
+
+}  // namespace
+}  // namespace rowan
