@@ -17,7 +17,9 @@ constexpr Duration kPollInterval = 2ms;
 void GroupRunner::ArchiveCompactedEntries() {
   for (EntryRange& range : core_->TakeCompactedEntries()) archive_.Append(std::move(range));
   if (host_.condition.is_space_low) archive_.Clear();
-  const uint64_t max_bytes = archive_.size_bytes() > 0 ? state_->store.records->EstimateFileBytes() : 0;
+  const uint64_t store_bytes = archive_.size_bytes() > 0 ? state_->store.records->EstimateFileBytes() : 0;
+  // The records of a small store are sent in less than a second.
+  const uint64_t max_bytes = store_bytes >= host_.options.min_file_snapshot_bytes ? store_bytes : 0;
   archive_.Trim(core_->GetReplicatedIndex(), core_->log().base_index(), max_bytes);
 }
 
@@ -102,6 +104,7 @@ Task<Status> GroupRunner::SendSnapshot(GroupMember receiver) {
     const Result<LogIndex> sent_index =
         co_await SendStoreFiles(host_.rpc_client, host_.options, *state_->store.records, store_mutex_, target);
     if (sent_index.ok()) {
+      LogInfo("group {}: node {} has installed the store's files", config_.id, receiver.node);
       count_snapshot();
       if (co_await SendArchivedEntries(receiver, *sent_index)) co_return Status();
     } else if (IsRetryable(sent_index.code())) {

@@ -95,16 +95,15 @@ class VolumeInode final : public TreeInode {
     // A later import of another tree to this path ends the import's own mark, so the empty file needs one too.
     const bool is_open = S_ISREG(expected.mode) && expected.size > 0;
     is_modified_ = true;
-    ROWAN_CO_ASSIGN_OR_RETURN(
-        const MutationResult result,
-        co_await tree_.window.Run(SendMutation(CreateInode{.directory = id(),
-                                                           .name = std::move(name),
-                                                           .mode = GetCreationMode(metadata, this->metadata()),
-                                                           .user_id = expected.user_id,
-                                                           .group_id = expected.group_id,
-                                                           .device = expected.device,
-                                                           .symlink_target = metadata.symlink_target,
-                                                           .is_open_for_writing = is_open})));
+    ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
+                              co_await Mutate(CreateInode{.directory = id(),
+                                                          .name = std::move(name),
+                                                          .mode = GetCreationMode(metadata, this->metadata()),
+                                                          .user_id = expected.user_id,
+                                                          .group_id = expected.group_id,
+                                                          .device = expected.device,
+                                                          .symlink_target = metadata.symlink_target,
+                                                          .is_open_for_writing = is_open}));
     if (!result.attributes) co_return MakeError(ErrorCode::kCorrupt, "the reply to a creation has no attributes");
     co_return co_await Load(tree_, *result.attributes, is_open);
   }
@@ -197,10 +196,13 @@ class VolumeInode final : public TreeInode {
     co_return data;
   }
 
+  Task<Result<MutationResult>> Mutate(Operation operation) {
+    return tree_.mutation_window.Run(tree_.window.Run(SendMutation(std::move(operation))));
+  }
   Task<Status> Modify(Operation operation) {
     is_modified_ = true;
     operation = AddCaller(std::move(operation), geteuid());
-    co_return (co_await tree_.window.Run(SendMutation(std::move(operation)))).status();
+    co_return (co_await Mutate(std::move(operation))).status();
   }
 
   Task<Status> ReplaceXattrs(const std::map<std::string, std::string>& xattrs) {

@@ -68,7 +68,9 @@ def test_move_release_and_raft_snapshot_of_a_large_map_are_whole(create_cluster,
         cluster.wait_until_healthy(300)
     assert list_wrong_files(cluster.mount("assets").path, indexes) == []
     cluster.run("fsck")
-    assert not [line for lines in cluster.read_logs().values() for line in lines if "rebuilding the replicas" in line]
+    lines = [line for node_lines in cluster.read_logs().values() for line in node_lines]
+    assert not [line for line in lines if "rebuilding the replicas" in line]
+    assert [line for line in lines if "has installed the store's files" in line]
 
 
 def test_site_stages_again_after_it_had_no_descriptors(create_cluster, fuse):

@@ -155,7 +155,6 @@ TEST_F(InterruptedMoveTest, MoveCanBeCancelledIfItsTargetIsLostDuringTheCutover)
   EXPECT_THAT(Read(MountVolume(), file), IsOkAndHolds(1));
 }
 
-// Expected failure, move-restart: only the source's leader knows how far the copy has come.
 TEST_F(InterruptedMoveTest, MoveContinuesItsCopyUnderANewLeader) {
   StartCluster({.configure = [](NodeConfig& config) { config.meta.shard_state.page_record_count = 2; }});
   SimulatedClient& client = MountVolume();
@@ -170,7 +169,7 @@ TEST_F(InterruptedMoveTest, MoveContinuesItsCopyUnderANewLeader) {
   ASSERT_EQ(FindShard(), source);
   ASSERT_THAT(Run(cluster_->StopNode(cluster_->FindLeader(source))), IsOk());
   const Duration remaining_duration = WaitForMove(volume_.group);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(remaining_duration, full_duration * 3 / 4), "remaining_duration");
+  EXPECT_LT(remaining_duration, full_duration * 3 / 4);
 }
 
 }  // namespace

@@ -17,7 +17,9 @@ std::string DescribeSite(const SiteReleaseStatus& site) {
   const StagingProgress& progress = site.progress;
   if (!site.is_live) return "down";
   if (!progress.problem.empty()) return progress.problem;
-  if (progress.total_bytes == 0) return "waiting";
+  if (progress.total_bytes == 0) {
+    return progress.staged_record_count == 0 ? "waiting" : fmt::format("{} map records", progress.staged_record_count);
+  }
   return fmt::format("{} of {}", FormatSize(progress.staged_bytes), FormatSize(progress.total_bytes));
 }
 

@@ -18,6 +18,7 @@ constexpr Duration kCopyPollInterval = 20ms;
 // The volume is frozen when this few changed records remain, or when the copy has not caught up within the time.
 constexpr size_t kFreezeBacklogCount = 1024;
 constexpr Duration kMaxCatchUpDuration = 30s;
+constexpr size_t kPagesPerProgressRecord = 16;
 
 uint64_t CountBytes(std::span<const RecordChange> changes) {
   uint64_t byte_count = 0;
@@ -68,12 +69,16 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
     co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kCancel, request.move_id})).status();
   }
   ReceiveVolumeRequest page;
-  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page));
+  const bool is_resuming = shard_.state().migrations().CanResumeExport(request.volume, request.move_id);
+  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page, is_resuming));
   if (state != ArrivalState::kActivated) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw}));
     if (const Status status = co_await CopyVolume(page); !status.ok()) {
       // The target has superseded all earlier attempts, and only the last page of this one activates it.
       std::ignore = co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw});
+      if (status.code == ErrorCode::kCorrupt) {
+        ROWAN_CO_RETURN_IF_ERROR(co_await ProposeProgress({request.volume, MigrationStep::kResetProgress}));
+      }
       if (status.cause != ErrorCause::kMoveCancelled) co_return status;
       LogWarning("moving volume {} to shard {} failed: {}", request.volume, request.target, status);
       co_return co_await CancelMove(request);
@@ -89,9 +94,13 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
   co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kFinish})).status();
 }
 
-Task<Result<ArrivalState>> VolumeMover::BeginAttempt(const MoveShardVolumeRequest& request,
-                                                     ReceiveVolumeRequest& page) {
+Task<Result<ArrivalState>> VolumeMover::BeginAttempt(const MoveShardVolumeRequest& request, ReceiveVolumeRequest& page,
+                                                     bool keeps_records) {
+  // Otherwise a later leader could continue a copy that the target has deleted.
+  if (!keeps_records)
+    ROWAN_CO_RETURN_IF_ERROR(co_await ProposeProgress({request.volume, MigrationStep::kResetProgress}));
   page = {request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
+  page.keeps_records = keeps_records;
   ArrivalState state = ArrivalState::kClearing;
   while (state == ArrivalState::kClearing) {
     ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page, kPageTimeout));
@@ -101,7 +110,7 @@ Task<Result<ArrivalState>> VolumeMover::BeginAttempt(const MoveShardVolumeReques
 
 Task<Status> VolumeMover::CancelMove(MoveShardVolumeRequest request) {
   ReceiveVolumeRequest page;
-  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page));
+  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state, co_await BeginAttempt(request, page, /*keeps_records=*/false));
   if (state == ArrivalState::kActivated) co_return MakeError(ErrorCode::kConflict, "a later leader has completed it");
   // This commits only in this term, so no later attempt exists that could activate the target.
   co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kCancel, request.move_id})).status();
@@ -116,6 +125,13 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
   const absl::Cleanup end_copy = [&] { is_copying_ = false; };
   TargetSpaceMonitor target_space(context_, page.group);
   bool needs_verification = true;
+  const LogIndex move_id = page.attempt.move_id;
+  if (!page.keeps_records) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ProposeProgress({page.volume, MigrationStep::kRecordProgress, move_id}));
+  } else if (!shard_.state().migrations().CanResumeExport(page.volume, move_id)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the progress of its copy was dropped while it waited");
+  }
+  size_t unrecorded_page_count = 0;
   shard_.state().migrations().BeginExport(page.volume);
   const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
   const auto read_page = [this](ShardState& state) -> Result<ExportPage> {
@@ -135,6 +151,12 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest& page) {
     is_complete = is_frozen && exported.backlog_count == 0;
     ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page, is_frozen ? kFrozenPageTimeout : kPageTimeout));
     if (!is_frozen) ROWAN_CO_RETURN_IF_ERROR(co_await target_space.WaitForSpace(CountBytes(page.changes)));
+    context_.runtime.metrics().GetValue("shard_move_sent_records_total") += page.changes.size();
+    if (!is_frozen && ++unrecorded_page_count >= kPagesPerProgressRecord && exported.progress) {
+      unrecorded_page_count = 0;
+      ROWAN_CO_RETURN_IF_ERROR(
+          co_await ProposeProgress({page.volume, MigrationStep::kRecordProgress, move_id, *exported.progress}));
+    }
     if (is_frozen || exported.is_scanning) continue;
     if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
     if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {
@@ -189,6 +211,11 @@ Task<Result<ArrivalState>> VolumeMover::SendPage(const ReceiveVolumeRequest& pag
                             co_await context_.cluster.GetGroupClient(page.group).Call(page, timeout));
   if (shard_.group().GetLeaderTerm() != term_) co_return shard_.group().MakeNotLeaderError();
   co_return state;
+}
+
+Task<Status> VolumeMover::ProposeProgress(AdvanceMigration command) {
+  if (context_.cluster.topology().feature_version < kFeatureVersion5) co_return {};
+  co_return (co_await ProposeMigrationStep(std::move(command))).status();
 }
 
 Task<Result<Empty>> VolumeMover::ProposeMigrationStep(AdvanceMigration command) {

@@ -1,7 +1,7 @@
 // The source leader's side of a volume move (rpc/schema/volume_move.h). One volume is copied at a time, but a move that
-// waits for its target's first answer delays no other. Its progress is soft state: a new leader starts the copy again.
-// It lets a frozen volume serve at once if the move was not committed, and otherwise once the target has confirmed that
-// no earlier attempt has activated it, or still can.
+// waits for its target's first answer delays no other. It records its progress in the log, so that a new leader
+// continues the copy (volume_exporter.h). It lets a frozen volume serve at once if the move was not committed, and
+// otherwise once the target has confirmed that no earlier attempt has activated it, or still can.
 #pragma once
 
 #include "cluster/cluster_view.h"
@@ -25,8 +25,9 @@ class VolumeMover {
   Status CheckNotCancelling(const ReceiveVolumeRequest& page) const;
   Task<> RunMove(MoveShardVolumeRequest request);
   Task<Status> RunAttempt(MoveShardVolumeRequest request);
-  // Begins a new attempt on the target, and waits until that has deleted the records of earlier ones.
-  Task<Result<ArrivalState>> BeginAttempt(const MoveShardVolumeRequest& request, ReceiveVolumeRequest& page);
+  // Begins a new attempt on the target. Unless it `keeps_records` of earlier ones, waits until they are deleted.
+  Task<Result<ArrivalState>> BeginAttempt(const MoveShardVolumeRequest& request, ReceiveVolumeRequest& page,
+                                          bool keeps_records);
   // After the target has run out of space.
   Task<Status> CancelMove(MoveShardVolumeRequest request);
   // Freezes the volume and sends all its records, but does not activate the target. `page` is then the last one sent.
@@ -35,6 +36,8 @@ class VolumeMover {
   // Sends the backlog, and compares the target's copy with this shard's records of that moment. The volume serves.
   Task<Status> VerifyCopy(ReceiveVolumeRequest& page);
   Task<Result<Empty>> ProposeMigrationStep(AdvanceMigration command);
+  // Proposes nothing before feature version 5.
+  Task<Status> ProposeProgress(AdvanceMigration command);
 
   NodeContext context_;
   Shard& shard_;

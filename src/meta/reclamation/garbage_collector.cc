@@ -8,7 +8,11 @@
 namespace rowan {
 namespace {
 
-constexpr size_t kMaxObjectsPerRound = 4096;
+// Records and extents, of which a small file has about four.
+constexpr uint32_t kBudgetPerMillisecond = 128;
+// Lets the dead objects of several steps share the calls to the stores.
+constexpr size_t kStepsPerDeletion = 16;
+constexpr size_t kMaxObjectsPerRound = 1024;
 constexpr size_t kMaxListedInodes = 64 * 1024;
 constexpr size_t kInodesPerYield = 256;
 constexpr Duration kMaxRoundDuration = 3s;
@@ -45,11 +49,11 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
   do {
     if (is_waiting) co_await runtime_.Sleep(kWatermarkPollInterval);
     report.has_more_work = false;
-    if (shard_.state().garbage().HasReclaimableRecords()) {
-      const auto touch_records = [](ShardState& state) { return state.garbage().TouchReclaimableRecords(); };
-      ROWAN_CO_RETURN_IF_ERROR(co_await shard_.RunScan(touch_records));
-      ROWAN_CO_RETURN_IF_ERROR(co_await ProposeReclamation());
+    for (size_t count = 0; count < kStepsPerDeletion && shard_.state().garbage().HasReclaimableRecords(); ++count) {
+      const auto propose_step = [this](uint32_t budget) { return ProposeReclamation({budget}); };
+      ROWAN_CO_RETURN_IF_ERROR(co_await shard_.RunBackgroundStep(kBudgetPerMillisecond, propose_step));
       report.has_more_work = true;
+      if (runtime_.Now() >= deadline) break;
     }
     // Tested before the deletion, during which a watermark may arrive.
     const bool has_recent_objects = shard_.state().garbage().HasObjectsAboveWatermark();
@@ -59,7 +63,8 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
   co_return report;
 }
 
-Task<Status> GarbageCollector::ProposeReclamation() {
+Task<Status> GarbageCollector::ProposeReclamation(ReclaimRecords command) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.TouchRecords(command));
   const auto list_keys = [this] {
     std::vector<LeaseKey> keys;
     for (const auto& [volume, inode] : shard_.state().queries().ListFilesWithEstimatedAllocation()) {
@@ -67,7 +72,7 @@ Task<Status> GarbageCollector::ProposeReclamation() {
     }
     return keys;
   };
-  co_return (co_await leases_.RunChange(list_keys, shard_.ProposeInTerm(term_, ReclaimRecords{}))).status();
+  co_return (co_await leases_.RunChange(list_keys, shard_.ProposeInTerm(term_, command))).status();
 }
 
 Task<Status> GarbageCollector::FreeInodes(VolumeId volume) {

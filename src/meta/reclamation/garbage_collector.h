@@ -21,7 +21,7 @@ class GarbageCollector {
  private:
   Task<> Run();
   Task<Status> FreeInodes(VolumeId volume);
-  Task<Status> ProposeReclamation();
+  Task<Status> ProposeReclamation(ReclaimRecords command);
   Task<Status> DeleteDeadObjects(Duration grace_period, GarbageReport& report);
 
   Runtime& runtime_;

@@ -14,6 +14,10 @@ constexpr Duration kCheckPollInterval = 5ms;
 // A small difference thus needs no snapshot of the store.
 constexpr size_t kFirstPageRecordCount = 128;
 
+bool IsBackgroundStep(const ShardOperation& operation) {
+  return std::holds_alternative<ReclaimRecords>(operation) || std::holds_alternative<AdvanceRevertCommand>(operation);
+}
+
 class ShardStateMachine final : public StateMachine {
  public:
   ShardStateMachine(GroupId group, WriteBehindStore& store, ShardStateOptions options)
@@ -23,6 +27,7 @@ class ShardStateMachine final : public StateMachine {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
     if (command.ok()) {
       std::any result = state_->Apply(*command);
+      if (IsBackgroundStep(command->operation)) is_step_touched_ = false;
       const auto* comparison = std::get_if<CompareReplicasCommand>(&command->operation);
       if (comparison != nullptr && !comparison->are_equal) map_checks_.StartShardCheck(comparison->comparison_id);
       return result;
@@ -34,12 +39,21 @@ class ShardStateMachine final : public StateMachine {
 
   void TouchRecords(const Buffer& encoded_command) override {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
-    if (command.ok() && std::holds_alternative<ReclaimRecords>(command->operation)) {
-      state_->garbage().TouchReclaimableRecords();
-    }
-    const auto* commit = command.ok() ? std::get_if<CommitCommand>(&command->operation) : nullptr;
-    if (commit != nullptr) state_->queries().TouchRecords(*commit);
+    if (!command.ok() || (is_step_touched_ && IsBackgroundStep(command->operation))) return;
+    TouchRecords(command->operation);
   }
+
+  void TouchRecords(const ShardOperation& operation) {
+    if (const auto* commit = std::get_if<CommitCommand>(&operation)) {
+      state_->queries().TouchRecords(*commit);
+    } else if (const auto* reclamation = std::get_if<ReclaimRecords>(&operation)) {
+      state_->garbage().TouchReclaimableRecords(reclamation->budget);
+    } else if (const auto* revert = std::get_if<AdvanceRevertCommand>(&operation)) {
+      state_->backups().TouchRecords(*revert);
+    }
+  }
+  // Until the next background step has been applied.
+  void MarkStepTouched() { is_step_touched_ = true; }
 
   void FlushCaches() override { state_->FlushCaches(); }
   bool FlushCachesPartly() override { return state_->FlushCachesPartly(); }
@@ -62,6 +76,7 @@ class ShardStateMachine final : public StateMachine {
   std::unique_ptr<ShardState> state_;
   MapChecks map_checks_{store_, *state_};
   std::optional<DifferenceServer> differences_;
+  bool is_step_touched_ = false;
   bool are_replicas_compared_ = false;
 };
 
@@ -114,6 +129,18 @@ Task<Result<DifferencePage>> Shard::ReadDifference(ReadDifferenceRequest request
   ROWAN_CO_ASSIGN_OR_RETURN(const volume::HistoryState* history, state().queries().FindDifferenceHistory(request));
   auto& machine = static_cast<ShardStateMachine&>(group_.state_machine());
   co_return co_await machine.GetDifferenceServer(context_.runtime, group_).ReadPage(request, *history);
+}
+
+Task<Status> Shard::RunBackgroundStep(uint32_t unit_size, std::function<Task<Status>(uint32_t size)> step) {
+  if (context_.cluster.topology().feature_version < kFeatureVersion5) unit_size = 0;
+  return step_pacer_.RunStep([unit_size, step = std::move(step)](uint32_t count) { return step(count * unit_size); });
+}
+
+Task<Status> Shard::TouchRecords(ShardOperation command) {
+  const auto get_machine = [this] { return static_cast<ShardStateMachine*>(&group_.state_machine()); };
+  ROWAN_CO_RETURN_IF_ERROR(co_await group_.RunReads([&] { get_machine()->TouchRecords(command); }));
+  get_machine()->MarkStepTouched();
+  co_return CheckStorage();
 }
 
 Status Shard::CheckStorage() const {

@@ -3,6 +3,7 @@
 
 #include "cluster/cluster_view.h"
 #include "meta/checks/map_checks.h"
+#include "meta/shard/step_pacer.h"
 #include "raft/raft_host.h"
 #include "volume/shard/shard_state.h"
 
@@ -67,6 +68,17 @@ class Shard {
   // As ShardQueries::ReadDifference on fresh state. Only a short first page is read on the loop.
   Task<Result<DifferencePage>> ReadDifference(ReadDifferenceRequest request);
 
+  // Runs a step of a revert or of reclamation when it is its turn. `step` gets the size for its command: a multiple of
+  // `unit_size`, which takes about 1 ms, or 0 while members of an earlier release need the default.
+  Task<Status> RunBackgroundStep(uint32_t unit_size, std::function<Task<Status>(uint32_t size)> step);
+  // Reads what the entry of `command` will need before it is proposed, so that no later entry waits for the disk.
+  Task<Status> TouchRecords(ShardOperation command);
+  template <typename Command>
+  Task<Status> ProposeStep(Term term, Command command) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await TouchRecords(command));
+    co_return (co_await ProposeInTerm(term, std::move(command))).status();
+  }
+
   // The time with which a period of retention is compared (cluster/clock_poll.h).
   Task<Result<WallTime>> GetExpiryTime();
 
@@ -91,6 +103,7 @@ class Shard {
   NodeContext context_;
   RaftGroup& group_;
   WaitQueue proposal_completed_;
+  StepPacer step_pacer_{context_.runtime};
 };
 
 }  // namespace rowan

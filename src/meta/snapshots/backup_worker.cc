@@ -8,6 +8,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kTick = 500ms;
+constexpr uint32_t kRevertedRecordsPerMillisecond = 64;
 
 }  // namespace
 
@@ -66,6 +67,11 @@ Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhas
     ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallUnlinkedFiles(volume));
   }
   ++context_.runtime.metrics().GetValue("shard_revert_steps_total");
+  if (phase == volume::RevertPhase::kRelinkingInodes || phase == volume::RevertPhase::kRestoringRecords) {
+    co_return co_await shard_.RunBackgroundStep(kRevertedRecordsPerMillisecond, [=, this](uint32_t record_count) {
+      return shard_.ProposeStep(term_, AdvanceRevertCommand{volume, phase, record_count});
+    });
+  }
   Task<Result<Empty>> proposal = shard_.ProposeInTerm(term_, AdvanceRevertCommand{volume, phase});
   if (phase != volume::RevertPhase::kFinishing) {
     co_return (co_await proposal).status();

@@ -50,6 +50,9 @@ struct ReceiveVolumeRequest {
   uint64_t page_number = 0;
   std::vector<RecordChange> changes;
   bool is_last = false;  // Activates the volume.
+
+  static constexpr size_t kBaseFieldCount = 6;
+  bool keeps_records = false;  // The attempt continues the copy of an earlier one of the move. Feature version 5.
 };
 
 }  // namespace rowan

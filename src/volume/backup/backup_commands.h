@@ -77,6 +77,9 @@ struct AdvanceRevertCommand {
   using Response = Empty;
   VolumeId volume;
   volume::RevertPhase phase{};
+
+  static constexpr size_t kBaseFieldCount = 2;
+  uint32_t record_count = 0;  // That the step examines; 0 means 512. Feature version 5.
 };
 
 struct TakeScheduledSnapshotCommand {

@@ -1,11 +1,14 @@
 #include "volume/backup/revert.h"
 
+#include <array>
+
 #include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/mirror_target.h"
 #include "volume/backup/staged_changes.h"
 #include "volume/branch/transactions.h"
 #include "volume/map/difference.h"
 #include "volume/map/reclamation.h"
+#include "volume/map/record_preloader.h"
 #include "volume/operations/cache_locks.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
@@ -17,7 +20,9 @@ namespace rowan::volume {
 namespace {
 
 // It is part of the state machine's definition, like kReclamationBudget.
-constexpr size_t kRecordsPerStep = 512;
+constexpr size_t kDefaultRecordsPerStep = 512;
+
+size_t GetStepSize(uint32_t record_count) { return record_count != 0 ? record_count : kDefaultRecordsPerStep; }
 
 void TakeBackupSnapshot(const OperationContext& context, Revert& revert) {
   LiveVolume& volume = context.volume;
@@ -36,17 +41,21 @@ void TakeBackupSnapshot(const OperationContext& context, Revert& revert) {
   revert.phase = RevertPhase::kRelinkingInodes;
 }
 
-void RelinkInodes(LiveVolume& volume, Revert& revert) {
+void RelinkInodes(LiveVolume& volume, Revert& revert, size_t record_count) {
   const Key first_key = volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.first_unlinked_version);
   const std::vector<StoredPair> unlinks =
       ListStored(volume.store(), std::max<std::string_view>(first_key, revert.cursor),
-                 volume.MakeKey(VolumeTable::kUnlinkedInodes).GetPrefixEnd(), kRecordsPerStep);
+                 volume.MakeKey(VolumeTable::kUnlinkedInodes).GetPrefixEnd(), record_count);
+  std::vector<RecordKey> keys;
+  keys.reserve(unlinks.size());
+  for (const auto& [key, value] : unlinks) keys.push_back({Inode::kKind, DecodeStored<InodeId>(volume.store(), value)});
+  PreloadRecords(volume.map, std::move(keys), Inode::kKind, std::array{revert.target});
   for (const auto& [key, value] : unlinks) {
     if (IsLinked(volume.map.Find<Inode>(revert.target, DecodeStored<InodeId>(volume.store(), value)))) {
       RemoveUnlinkedInode(volume, Version(KeyReader::SkipVolumePrefix(key).ReadInteger()));
     }
   }
-  if (unlinks.size() == kRecordsPerStep) {
+  if (unlinks.size() == record_count) {
     revert.cursor = unlinks.back().key + '\0';
   } else {
     revert.cursor.clear();
@@ -123,20 +132,32 @@ void RestoreRecord(const OperationContext& context, const Revert& revert, Decode
   ApplyChange(volume.map, change);
 }
 
-void RestoreRecords(const OperationContext& context, Revert& revert) {
+// Reads the next page into `changes`, caches what RestoreRecord needs for them, and returns the cursor after it.
+Result<std::string> ReadNextChanges(LiveVolume& volume, const Revert& revert, size_t record_count,
+                                    std::vector<DecodedChange>& changes) {
+  ROWAN_ASSIGN_OR_RETURN(DifferencePage page, ReadDifferencePage(volume.map.history(), revert.source, revert.target,
+                                                                 revert.cursor, record_count));
+  ROWAN_ASSIGN_OR_RETURN(changes, DecodeChanges(page));
+  std::vector<RecordKey> keys;
+  for (const DecodedChange& change : changes) keys.insert(keys.end(), {change.key, {Inode::kKind, change.key.inode}});
+  PreloadRecords(volume.map, std::move(keys), Inode::kKind,
+                 std::array{revert.target, volume.header.backup.visible_snapshot});
+  return std::move(page.next_cursor);
+}
+
+void RestoreRecords(const OperationContext& context, Revert& revert, size_t record_count) {
   LiveVolume& volume = context.volume;
-  Result<DifferencePage> page =
-      ReadDifferencePage(volume.map.history(), revert.source, revert.target, revert.cursor, kRecordsPerStep);
-  Result<std::vector<DecodedChange>> changes = page.ok() ? DecodeChanges(*page) : page.status();
-  if (!changes.ok()) {
-    return volume.store().SetError({ErrorCode::kCorrupt, changes.status().message});
+  std::vector<DecodedChange> changes;
+  Result<std::string> next_cursor = ReadNextChanges(volume, revert, record_count, changes);
+  if (!next_cursor.ok()) {
+    return volume.store().SetError({ErrorCode::kCorrupt, next_cursor.status().message});
   }
   ++volume.header.version;
-  for (DecodedChange& change : *changes) {
+  for (DecodedChange& change : changes) {
     RestoreRecord(context, revert, change);
     volume.map.cache().Trim();
   }
-  revert.cursor = std::move(page->next_cursor);
+  revert.cursor = *std::move(next_cursor);
   if (revert.cursor.empty()) {
     revert.phase = RevertPhase::kFinishing;
   }
@@ -255,7 +276,16 @@ void BeginDiscardingStagedChanges(const OperationContext& context) {
                    .source = SnapshotLiveRecords(context)};
 }
 
-Status AdvanceRevert(const OperationContext& context, RevertPhase phase) {
+size_t TouchRevertStep(LiveVolume& volume, uint32_t record_count) {
+  const std::optional<Revert>& revert = volume.header.backup.revert;
+  std::vector<DecodedChange> changes;
+  if (revert && revert->phase == RevertPhase::kRestoringRecords) {
+    std::ignore = ReadNextChanges(volume, *revert, GetStepSize(record_count), changes);
+  }
+  return changes.size();
+}
+
+Status AdvanceRevert(const OperationContext& context, RevertPhase phase, uint32_t record_count) {
   std::optional<Revert>& revert = context.volume.header.backup.revert;
   if (!revert || revert->phase != phase) {
     return {};
@@ -266,10 +296,10 @@ Status AdvanceRevert(const OperationContext& context, RevertPhase phase) {
       TakeBackupSnapshot(context, *revert);
       break;
     case RevertPhase::kRelinkingInodes:
-      RelinkInodes(context.volume, *revert);
+      RelinkInodes(context.volume, *revert, GetStepSize(record_count));
       break;
     case RevertPhase::kRestoringRecords:
-      RestoreRecords(context, *revert);
+      RestoreRecords(context, *revert, GetStepSize(record_count));
       break;
     case RevertPhase::kFinishing:
       return FinishRevert(context, *revert);

@@ -12,7 +12,9 @@ Status BeginRevert(LiveVolume& volume, const std::string& snapshot_name, const s
 void BeginDiscardingStagedChanges(const OperationContext& context);
 // Does one step, if a revert is in `phase`. Before kRecallingLeases the leader must have recalled the write leases, and
 // before kFinishing it must have revoked the read leases.
-Status AdvanceRevert(const OperationContext& context, RevertPhase phase);
+Status AdvanceRevert(const OperationContext& context, RevertPhase phase, uint32_t record_count);
+// Reads the records that the next such step will probably need, and returns the number of its changes.
+size_t TouchRevertStep(LiveVolume& volume, uint32_t record_count);
 
 // As DemoteVolumeRequest and ResyncVolumeRequest. Each begins a revert.
 Status BeginDemotion(LiveVolume& volume);

@@ -39,7 +39,7 @@ Result<Empty> ApplyBackupCommand(const OperationContext& context, const RevertVo
 }
 
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const AdvanceRevertCommand& command) {
-  return ConvertToResult(AdvanceRevert(context, command.phase));
+  return ConvertToResult(AdvanceRevert(context, command.phase, command.record_count));
 }
 
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const PromoteMirrorCommand& /*command*/) {
@@ -57,6 +57,12 @@ Result<Empty> ApplyBackupCommand(const OperationContext& context, const ResyncVo
 Result<std::vector<std::string>> ApplyBackupCommand(const OperationContext& context,
                                                     const UpdateMirrorCommand& command) {
   return ApplyMirrorStep(context, command.epoch, command.step);
+}
+
+size_t ShardBackups::TouchRecords(const AdvanceRevertCommand& command) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(command.volume);
+  return volume.ok() ? TouchRevertStep(**volume, command.record_count) : 0;
 }
 
 const BackupState* ShardBackups::FindState(VolumeId id) {

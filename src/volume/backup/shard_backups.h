@@ -31,6 +31,8 @@ class ShardBackups {
 
   // Null if the shard does not serve the volume `id`. Reads only memory.
   const BackupState* FindState(VolumeId id);
+  // As TouchRevertStep.
+  size_t TouchRecords(const AdvanceRevertCommand& command);
   Result<BackupStatus> AnswerRequest(const GetBackupStatusRequest& request);
   Result<std::map<VolumeId, MirrorStatus>> AnswerRequest(const ListMirrorsRequest& request);
   Result<MirrorPage> AnswerRequest(const ReadMirrorPageRequest& request);

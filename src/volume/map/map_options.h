@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 
-#include "base/units.h"
+#include "volume/map/cache_budget.h"
 
 namespace rowan {
 
@@ -12,6 +13,8 @@ struct MapOptions {
   size_t cache_bytes = 128 * kMiB;
   // Records that one DifferencePage or one FindCompactionCandidates call examines.
   size_t page_record_count = 2048;
+  // If set, it replaces `cache_bytes`.
+  std::shared_ptr<CacheBudget> cache_budget;
 };
 
 }  // namespace rowan

@@ -57,13 +57,13 @@ std::vector<StoredPair> ListNextUnlinks(LiveVolume& volume, size_t max_count) {
                     volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.as_of_version + 1), max_count);
 }
 
-size_t AdvanceInodeSweep(LiveVolume& volume, FeatureVersion feature_version) {
+size_t AdvanceInodeSweep(LiveVolume& volume, FeatureVersion feature_version, size_t budget) {
   VolumeHeader& header = volume.header;
   InodeSweep& sweep = *header.inode_sweep;
   const std::vector<StoredPair> unlinks = ListNextUnlinks(volume, kSweepBatchSize);
   size_t work_count = 1;
   for (const auto& [key, value] : unlinks) {
-    if (work_count++ >= kReclamationBudget) return work_count;
+    if (work_count++ >= budget) return work_count;
     sweep.next_version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger()) + 1;
     const auto inode = DecodeStored<InodeId>(volume.store(), value);
     // Before feature version 4, a mirror that linked an inode again could leave its row, which no longer counts.
@@ -192,7 +192,7 @@ bool HasReclaimableRecords(LiveVolume& volume) {
          FindDeletedComposite(volume.header) || volume.header.map.flattening_cursor;
 }
 
-size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version) {
+size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version, size_t budget) {
   if (volume.header.audit.HasDroppedRecords()) return DeleteDroppedAuditRecords(volume);
   if (!HasReclaimableLiveRecords(volume.header)) {
     if (volume.header.quotas.IsCounting()) return CountNextInodes(volume);
@@ -201,7 +201,7 @@ size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version) {
     return composite ? DeleteOverrides(volume, composite) : FlattenNextRecords(volume);
   }
   return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume, feature_version)
-                                    : AdvanceInodeSweep(volume, feature_version);
+                                    : AdvanceInodeSweep(volume, feature_version, budget);
 }
 
 size_t TouchNextBatches(LiveVolume& volume, size_t budget) {

@@ -2,6 +2,8 @@
 // the flattening of a clone.
 #pragma once
 
+#include <algorithm>
+
 #include "volume/map/live_volume.h"
 
 namespace rowan::volume {
@@ -16,9 +18,14 @@ std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count);
 // Makes ReclaimBatch free the inodes that `command` selects. It replaces any sweep that is in progress.
 void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command);
 
+// For ReclaimRecords::budget.
+inline size_t GetReclamationBudget(uint32_t budget) { return budget != 0 ? budget : kReclamationBudget; }
+// The records of a deleted volume that a step removes. They cost far less than those of a file.
+inline size_t GetDeletionCount(size_t budget) { return std::min(4 * budget, kReclamationBudget); }
+
 bool HasReclaimableRecords(LiveVolume& volume);
 // Requires HasReclaimableRecords. Returns the number of records and extents processed, at least 1.
-size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version);
+size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version, size_t budget);
 // Reads about `budget` of the records that the next calls of ReclaimBatch need, and returns their number.
 size_t TouchNextBatches(LiveVolume& volume, size_t budget);
 

@@ -19,6 +19,7 @@ class RecordBatch {
   std::vector<std::optional<std::string>> ReadValues(Version snapshot);
   // The index of `key`, which the batch contains, in the result of ReadValues.
   size_t FindIndex(const RecordKey& key) const;
+  const std::optional<std::string>& GetLiveValue(const RecordKey& key) const { return live_values_[FindIndex(key)]; }
 
  private:
   RecordHistory& history_;

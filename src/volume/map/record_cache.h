@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/partitioned_hash_table.h"
+#include "volume/map/map_options.h"
 #include "volume/map/stored_value.h"
 
 namespace rowan::volume {
@@ -57,7 +58,9 @@ class Cached final : public CacheEntry {
 
 class RecordCache {
  public:
-  RecordCache(WriteBehindStore& store, size_t capacity_bytes) : store_(store), capacity_bytes_(capacity_bytes) {}
+  RecordCache(WriteBehindStore& store, const MapOptions& options)
+      : store_(store),
+        account_(options.cache_budget ? options.cache_budget : std::make_shared<CacheBudget>(options.cache_bytes)) {}
 
   WriteBehindStore& store() { return store_; }
 
@@ -124,7 +127,7 @@ class RecordCache {
   void FlushUrgent(bool (*is_urgent)(std::string_view key));
   void Trim() {
     void_entries_.clear();
-    while (total_bytes_ > capacity_bytes_) AdvanceClock();
+    for (const size_t max_bytes = account_.UpdateSize(total_bytes_); total_bytes_ > max_bytes;) AdvanceClock();
   }
 
  private:
@@ -138,7 +141,11 @@ class RecordCache {
   static std::string_view GetKey(const CacheEntry* entry) { return entry->key.view(); }
   struct KeyHash {
     using is_transparent = void;
-    size_t operator()(const auto& value) const { return absl::Hash<std::string_view>()(GetKey(value)); }
+    // Debian's Abseil has no hash of its own for std::string_view, and would use the slower std::hash.
+    size_t operator()(const auto& value) const {
+      const std::string_view key = GetKey(value);
+      return absl::Hash<absl::string_view>()({key.data(), key.size()});
+    }
   };
   struct KeyEqual {
     using is_transparent = void;
@@ -161,7 +168,7 @@ class RecordCache {
   void AdvanceClock();
 
   WriteBehindStore& store_;
-  size_t capacity_bytes_;
+  CacheBudget::Account account_;
   size_t total_bytes_ = 0;
   std::deque<std::unique_ptr<CacheEntry>> clock_;
   PartitionedHashTable<absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual>> index_;

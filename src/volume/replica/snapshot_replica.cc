@@ -4,6 +4,7 @@
 
 #include "volume/map/difference.h"
 #include "volume/map/map_reader.h"
+#include "volume/map/record_preloader.h"
 #include "volume/replica/replica_volume.h"
 
 namespace rowan {
@@ -29,7 +30,7 @@ void AppendNewRanges(const Lineage& lineage, ChunkId id, Chunk chunk, const Chun
 class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserver {
  public:
   StoredSnapshotReplica(WriteBehindStore& store, const MapOptions& options)
-      : store_(store), options_(options), cache_(store, options.cache_bytes) {
+      : store_(store), options_(options), cache_(store, options) {
     if (!InitializeFormat(store)) return;
     for (const VolumeId id : ListStoredVolumes(store)) {
       AddVolume(id,
@@ -97,6 +98,10 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     volume.header.map.history.ancestors = page.ancestors;
     PartialSnapshot& partial = *volume.header.partial;
     const Version local_base = volume.FindLocalSnapshot(partial.base).value_or(Version());
+    std::vector<RecordKey> keys;
+    keys.reserve(changes.size());
+    for (const DecodedChange& change : changes) keys.push_back(change.key);
+    PreloadRecords(volume.map, std::move(keys), Chunk::kKind, {&local_base, 1});
     std::vector<MappedRange> ranges;
     uint64_t added_balance = 0;
     for (DecodedChange& change : changes) {

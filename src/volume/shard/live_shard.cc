@@ -8,7 +8,7 @@ LiveShard::LiveShard(GroupId id, WriteBehindStore& shard_store, const MapOptions
     : group(id),
       store(shard_store),
       options(map_options),
-      cache(store, options.cache_bytes),
+      cache(store, options),
       lifecycle(store, group, header.lifecycle),
       background_scanner(options.page_record_count, CompactionMode::kBackground),
       urgent_scanner(options.page_record_count, CompactionMode::kUrgent) {
@@ -65,13 +65,13 @@ bool LiveShard::StopServing(VolumeId id) {
   return true;
 }
 
-void LiveShard::DeleteVolumeRecords(VolumeId id) {
+void LiveShard::DeleteVolumeRecords(VolumeId id, size_t max_count) {
   std::string& cursor = header.deletion_cursors[id];
   // Otherwise the volume lives on another shard, with its objects.
   const bool is_deleted = store.Get(Key(Table::kDeletedVolumes, id)).has_value();
   const Key object_prefix = MakeVolumeKey(id, VolumeTable::kObjects);
   const std::vector<StoredPair> pairs =
-      ListStored(store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), kReclamationBudget);
+      ListStored(store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), max_count);
   for (const StoredPair& pair : pairs) {
     if (is_deleted && pair.key.starts_with(object_prefix.view())) {
       const auto [object, record] = DecodeObjectRecord(store, id, pair);
@@ -79,7 +79,7 @@ void LiveShard::DeleteVolumeRecords(VolumeId id) {
     }
     store.Delete(pair.key);
   }
-  if (pairs.size() < kReclamationBudget) {
+  if (pairs.size() < max_count) {
     header.deletion_cursors.erase(id);
   } else {
     cursor = pairs.back().key;

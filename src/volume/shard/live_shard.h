@@ -46,7 +46,7 @@ struct LiveShard {
   // After BeginRecordDeletion, each DeleteVolumeRecords deletes a bounded number of the records of the volume `id`. The
   // last one removes it from ShardHeader::deletion_cursors.
   void BeginRecordDeletion(VolumeId id) { header.deletion_cursors[id] = Key(Table::kVolumeData, id).view(); }
-  void DeleteVolumeRecords(VolumeId id);
+  void DeleteVolumeRecords(VolumeId id, size_t max_count = kReclamationBudget);
   // Writes the dirty records and headers to the store.
   void FlushCaches();
   void FlushVolumeHeaders();

@@ -165,6 +165,9 @@ struct ReceiveVolumeCommand {
   uint64_t page_number = 0;
   std::vector<RecordChange> changes;
   bool is_last = false;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  bool keeps_records = false;
 };
 
 struct RecordVolumeDeletionCommand {
@@ -228,6 +231,9 @@ struct FreeUnlinkedInodes {
 struct ReclaimRecords {
   using Format = LogEntryFormat;
   using Response = Empty;
+
+  static constexpr size_t kBaseFieldCount = 0;
+  uint32_t budget = 0;  // In records and extents; 0 means kReclamationBudget. Feature version 5.
 };
 
 // Forwards those of `objects` that are still referenced to `target`, a fresh object of the attachment of `node` that is
@@ -256,6 +262,9 @@ enum class MigrationStep : uint8_t {
   kCommit,   // The target may be activated from now on.
   // As kThaw, and the move `move_id` is no longer pending. Its target must not be activated. Feature version 4.
   kCancel,
+  // These two change only what volume_exporter.h keeps in memory. Feature version 5.
+  kRecordProgress,
+  kResetProgress,
 };
 
 struct AdvanceMigration {
@@ -265,7 +274,8 @@ struct AdvanceMigration {
   MigrationStep step = MigrationStep::kFreeze;
 
   static constexpr size_t kBaseFieldCount = 2;
-  LogIndex move_id;  // Of kCancel.
+  LogIndex move_id;    // Of kCancel and kRecordProgress.
+  std::string cursor;  // Of kRecordProgress.
 };
 
 // Each member summarizes its records at this entry (meta/checks/replica_comparer.h). With `are_equal`, the entry

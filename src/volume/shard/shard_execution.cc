@@ -85,7 +85,7 @@ class CommandExecutor {
   Result<Empty> Execute(const SetTransactionModeCommand& command);
   Result<Empty> Execute(const AdvanceCommitCommand& command);
   Result<Empty> Execute(const DeleteBranchRecordsCommand& command);
-  Empty Execute(const ReclaimRecords&);
+  Empty Execute(const ReclaimRecords& command);
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
   Empty Execute(const CompareReplicasCommand& command);
@@ -390,16 +390,17 @@ Result<Empty> CommandExecutor::Execute(const DeleteBranchRecordsCommand& command
   return Empty();
 }
 
-Empty CommandExecutor::Execute(const ReclaimRecords&) {
+Empty CommandExecutor::Execute(const ReclaimRecords& command) {
+  const size_t budget = GetReclamationBudget(command.budget);
   if (!shard_.header.deletion_cursors.empty()) {
-    shard_.DeleteVolumeRecords(shard_.header.deletion_cursors.begin()->first);
+    shard_.DeleteVolumeRecords(shard_.header.deletion_cursors.begin()->first, GetDeletionCount(budget));
   }
-  for (size_t work_count = 0; work_count < kReclamationBudget;) {
+  for (size_t work_count = 0; work_count < budget;) {
     LiveVolume* volume = shard_.FindReclaimableVolume();
     if (volume == nullptr) break;
     volume->is_header_dirty = true;
     shard_.header.last_reclaimed_volume = volume->map.volume();
-    work_count += ReclaimBatch(*volume, feature_version_);
+    work_count += ReclaimBatch(*volume, feature_version_, budget);
     shard_.cache.Trim();
   }
   return {};

@@ -38,7 +38,8 @@ bool ShardGarbage::HasReclaimableRecords() {
   return !shard_.header.deletion_cursors.empty() || shard_.FindReclaimableVolume();
 }
 
-size_t ShardGarbage::TouchReclaimableRecords() {
+size_t ShardGarbage::TouchReclaimableRecords(uint32_t command_budget) {
+  const size_t budget = GetReclamationBudget(command_budget);
   shard_.cache.Trim();
   // The command shares its budget among the volumes, starting after the one that it served last.
   std::vector<LiveVolume*> volumes;
@@ -50,13 +51,13 @@ size_t ShardGarbage::TouchReclaimableRecords() {
   const auto get_id = [](const LiveVolume* volume) { return volume->map.volume(); };
   std::ranges::rotate(volumes, std::ranges::upper_bound(volumes, shard_.header.last_reclaimed_volume, {}, get_id));
   size_t record_count = 0;
-  for (auto next = volumes.begin(); next != volumes.end() && record_count < kReclamationBudget; ++next) {
-    record_count += TouchNextBatches(**next, kReclamationBudget / volumes.size());
+  for (auto next = volumes.begin(); next != volumes.end() && record_count < budget; ++next) {
+    record_count += TouchNextBatches(**next, budget / volumes.size());
   }
   if (!shard_.header.deletion_cursors.empty()) {
     const auto& [id, cursor] = *shard_.header.deletion_cursors.begin();
     record_count +=
-        ListStored(shard_.store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), kReclamationBudget).size();
+        ListStored(shard_.store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), GetDeletionCount(budget)).size();
   }
   return record_count;
 }

@@ -83,7 +83,7 @@ class ShardGarbage {
   // Returns true while a ReclaimRecords command would have work.
   bool HasReclaimableRecords();
   // Reads the records that the next ReclaimRecords command will probably need, and returns their number.
-  size_t TouchReclaimableRecords();
+  size_t TouchReclaimableRecords(uint32_t command_budget = 0);
   // Returns true while an unreferenced object waits for its gateway's watermark (I13).
   bool HasObjectsAboveWatermark();
   ObjectState GetObjectState(const ObjectId& object);

@@ -23,19 +23,39 @@ bool ShardMigrations::IsMovePending(VolumeId id, LogIndex move_id) {
 
 bool ShardMigrations::IsPrepared(VolumeId id) { return shard_.header.prepared_volumes.contains(id); }
 
-void ShardMigrations::BeginExport(VolumeId id) { shard_.exporter.emplace(shard_.store, id); }
+bool ShardMigrations::CanResumeExport(VolumeId id, LogIndex move_id) {
+  return shard_.exporter && shard_.exporter->volume() == id && shard_.exporter->CanResume(move_id);
+}
 
-void ShardMigrations::EndExport() { shard_.exporter.reset(); }
+VolumeExporter& ShardMigrations::GetExporter(VolumeId id) {
+  return shard_.exporter && shard_.exporter->volume() == id ? *shard_.exporter
+                                                            : shard_.exporter.emplace(shard_.store, id);
+}
+
+void ShardMigrations::BeginExport(VolumeId id) { GetExporter(id).BeginReading(); }
+
+void ShardMigrations::EndExport() {
+  if (shard_.exporter) shard_.exporter->EndReading();
+}
 
 ExportPage ShardMigrations::ReadExportPage() {
   ROWAN_CHECK(shard_.exporter.has_value());
   if (!shard_.exporter->is_scanning() && shard_.exporter->GetBacklogCount() == 0) shard_.FlushCaches();
   return {shard_.exporter->ReadPage(shard_.options.page_record_count), shard_.exporter->is_scanning(),
-          shard_.exporter->GetBacklogCount()};
+          shard_.exporter->GetBacklogCount(), shard_.exporter->GetProgress()};
 }
 
 Empty ShardMigrations::Execute(const AdvanceMigration& command) {
   const VolumeId id = command.volume;
+  if (command.step == MigrationStep::kRecordProgress) {
+    shard_.FlushCaches();
+    GetExporter(id).RecordProgress(command.move_id, command.cursor);
+    return {};
+  }
+  const bool ends_progress = command.step == MigrationStep::kResetProgress || command.step == MigrationStep::kCancel ||
+                             command.step == MigrationStep::kFinish;
+  if (ends_progress && shard_.exporter && shard_.exporter->volume() == id) shard_.exporter.reset();
+  if (command.step == MigrationStep::kResetProgress) return {};
   if (command.step == MigrationStep::kCancel) {
     Execute(AdvanceMigration{id, MigrationStep::kThaw});
     if (const auto found = shard_.volumes.find(id); found != shard_.volumes.end()) {
@@ -66,8 +86,8 @@ Result<ArrivalState> ShardMigrations::Execute(const ReceiveVolumeCommand& comman
     return MakeError(ErrorCode::kConflict, "move {} of volume {} is superseded", command.attempt.move_id, id);
   }
   if (command.attempt > arrival.attempt) {
+    if (!command.keeps_records || command.attempt.move_id != arrival.attempt.move_id) shard_.BeginRecordDeletion(id);
     arrival = {command.attempt};
-    shard_.BeginRecordDeletion(id);
   }
   if (shard_.header.deletion_cursors.contains(id)) shard_.DeleteVolumeRecords(id);
   const bool is_clearing = shard_.header.deletion_cursors.contains(id);

@@ -1,6 +1,8 @@
 // Both ends of a volume's move from one shard to another (rpc/schema/volume_move.h).
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "volume/shard/shard_commands.h"
@@ -11,11 +13,14 @@ struct ExportPage {
   std::vector<RecordChange> changes;
   bool is_scanning = false;
   size_t backlog_count = 0;  // Records that have changed since they were exported.
+  std::optional<std::string>
+      progress;  // The cursor of a MigrationStep::kRecordProgress after this page, if one is valid.
 };
 
 namespace volume {
 
 struct LiveShard;
+class VolumeExporter;
 
 class ShardMigrations {
  public:
@@ -25,9 +30,11 @@ class ShardMigrations {
   bool IsMovePending(VolumeId id, LogIndex move_id);
   // Whether the volume `id` is frozen, but its target cannot have been activated.
   bool IsPrepared(VolumeId id);
+  // Whether BeginExport would continue from a progress record of the move `move_id`.
+  bool CanResumeExport(VolumeId id, LogIndex move_id);
 
   // The source's leader copies one volume at a time, with ReadExportPage between the other two. The progress of that
-  // copy is no part of the replicated state.
+  // copy is only in the replicas' memory.
   void BeginExport(VolumeId id);
   ExportPage ReadExportPage();
   void EndExport();
@@ -37,6 +44,7 @@ class ShardMigrations {
   Result<ArrivalState> Execute(const ReceiveVolumeCommand& command);
 
  private:
+  VolumeExporter& GetExporter(VolumeId id);
   Status ApplyArrivingPage(const ReceiveVolumeCommand& command);
 
   LiveShard& shard_;
