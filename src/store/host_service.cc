@@ -9,7 +9,9 @@ namespace rowan {
 namespace {
 
 // Shorter than a put's timeout, so that a missing upload is not taken for a fault of this store.
-constexpr Duration kRendezvousTimeout = 700ms;
+constexpr Duration kUploadTimeout = 700ms;
+// A put has waited in a gateway's queue too, but its id is not reserved for longer.
+constexpr Duration kClaimTimeout = kUploadReservationDuration + 500ms;
 
 }  // namespace
 
@@ -34,7 +36,8 @@ Task<std::optional<Buffer>> HostService::ExchangeBlocks(UploadKey key, std::opti
     co_return rendezvous.blocks;
   }
   const absl::Cleanup erase = [this, erased = position] { rendezvous_.erase(erased); };
-  co_await WaitUntil(context_.runtime, rendezvous.completed, context_.runtime.Now() + kRendezvousTimeout);
+  const Duration timeout = rendezvous.blocks ? kClaimTimeout : kUploadTimeout;
+  co_await WaitUntil(context_.runtime, rendezvous.completed, context_.runtime.Now() + timeout);
   co_return rendezvous.blocks;
 }
 

@@ -87,7 +87,7 @@ TEST_F(DirectPathTest, StreamsBypassTheGatewayAndIdleLinksClose) {
   ExpectContent(MountVolume());
   EXPECT_GT(cluster_->GetMetric("client_direct_read_bytes_total"), kCallCount * kCallBytes / 2);
 
-  cluster_->RunFor(2 * StoreLinks::kIdleTimeout);
+  cluster_->RunFor(StoreLinks::kUploadIdleTimeout + StoreLinks::kIdleTimeout);
   const uint64_t opened_count = cluster_->GetMetric("rpc_connections_opened_total", "client-0");
   WriteFile();
   EXPECT_GE(cluster_->GetMetric("rpc_connections_opened_total", "client-0"), opened_count + 6);
@@ -105,6 +105,43 @@ TEST_F(DirectPathTest, BurstAfterTheReservationsHaveExpiredBypassesTheGateway) {
   EXPECT_THAT(Run(RunAll(std::move(writes))), testing::Each(IsOk()));
   EXPECT_EQ(cluster_->GetMetric("client_direct_written_bytes_total") - direct_bytes, 4 * kCallBytes);
   ExpectContent(MountVolume());
+}
+
+TEST_F(DirectPathTest, NextFrameNeedsNoHandshakeAndBypassesTheGateway) {
+  WriteFile();
+  cluster_->RunFor(2min);
+  const uint64_t opened_count = cluster_->GetMetric("rpc_connections_opened_total", "client-0");
+  const uint64_t direct_bytes = cluster_->GetMetric("client_direct_written_bytes_total");
+  WriteFile();
+  EXPECT_EQ(cluster_->GetMetric("client_direct_written_bytes_total") - direct_bytes, kCallCount * kCallBytes);
+  // A small cluster may choose a group with the seventh store.
+  EXPECT_LE(cluster_->GetMetric("rpc_connections_opened_total", "client-0"), opened_count + 1);
+}
+
+TEST_F(DirectPathTest, HostWithLateResponsesFromAllServersSuspectsNoStore) {
+  SimulatedClient& reader = MountVolume();
+  WriteFile();
+  ExpectContent(reader);
+  for (const char* host : {"client-0", "client-1"}) {
+    cluster_->simulator().SetHostLink(host, {.round_trip_time = 350ms});
+  }
+  const uint64_t written_bytes = cluster_->GetMetric("client_direct_written_bytes_total");
+  const uint64_t fallback_count = cluster_->GetMetric("client_direct_read_fallbacks_total");
+  WriteFile(/*first_write_id=*/100);
+  ExpectContent(reader, /*first_write_id=*/100);
+  EXPECT_GE(cluster_->GetMetric("client_direct_written_bytes_total") - written_bytes, kCallCount * kCallBytes * 3 / 4);
+  EXPECT_EQ(cluster_->GetMetric("client_direct_read_fallbacks_total"), fallback_count);
+  EXPECT_EQ(cluster_->GetMetric("client_store_link_failures_total", "client-1"), 0);
+}
+
+TEST_F(DirectPathTest, OneSlowStoreIsStillAvoided) {
+  WriteFile();
+  SimulatedClient& reader = MountVolume();
+  cluster_->simulator().SetLinkBlocked("client-1", WaitForPermit().store.name, true);
+  const TimePoint start_time = cluster_->runtime().Now();
+  ExpectContent(reader);
+  EXPECT_GT(cluster_->GetMetric("client_direct_read_fallbacks_total"), 0);
+  EXPECT_LT(cluster_->runtime().Now() - start_time, 2s);
 }
 
 using ManyStoresTest = ScenarioTest;

@@ -8,23 +8,34 @@ namespace {
 constexpr Duration kMinHedgeDelay = 30ms;
 constexpr Duration kMaxHedgeDelay = 500ms;
 constexpr int kHedgeDelayFactor = 4;
+constexpr int kPeaksPerHedgeDelay = 2;
+constexpr int kPeaksPerHedgeDelayWithHandshake = 4;
 constexpr int kAveragedSampleCount = 8;
 
 }  // namespace
 
 Task<Result<ReadResponse>> DirectReader::Read(ServerPool::Attempts& attempts, ReadRequest request) {
+  const TimePoint start_time = pool_.runtime().Now();
   ROWAN_CO_ASSIGN_OR_RETURN(PlanReadResponse planned,
                             co_await attempts.Call(PlanReadRequest{request, pool_.store_links().GetRevocationCount()}));
   expects_plans_ = planned.plan.has_value();
   if (!planned.plan) {
     co_return std::move(planned.read);
   }
+  pool_.store_links().RecordGatewayLatency(pool_.runtime().Now() - start_time);
   const Semaphore::Permit permit = co_await window_.Acquire(request.range.length);
   const Future<Result<ReadResponse>> result;
   const Future<Status> store_status;
+  const auto is_responsive = [&](const StoreRead& read) { return pool_.store_links().IsResponsive(read.store); };
+  const int peak_count = std::ranges::all_of(planned.plan->store_reads, is_responsive)
+                             ? kPeaksPerHedgeDelay
+                             : kPeaksPerHedgeDelayWithHandshake;
   // It outlasts a hedge that wins, so that a store's silence is noticed.
   store_reads_.Spawn(ReadFromStores(*std::move(planned.plan), std::move(planned.read), result, store_status));
-  const Duration hedge_delay = std::clamp(kHedgeDelayFactor * typical_duration_, kMinHedgeDelay, kMaxHedgeDelay);
+  // A hedge would be as slow as everything else.
+  const Duration hedge_delay =
+      std::max(std::clamp(kHedgeDelayFactor * typical_duration_, kMinHedgeDelay, kMaxHedgeDelay),
+               peak_count * pool_.store_links().GetPeakLatency());
   hedge_budget_.RecordRead();
   std::ignore = co_await RunWithTimeout(pool_.runtime(), hedge_delay, store_status.Get());
   const bool is_hedged = !store_status.is_set() && hedge_budget_.TrySpendHedge();

@@ -12,7 +12,7 @@ namespace {
 // The rest of a reservation's duration is for the mutation to reach the gateway.
 constexpr Duration kMaxReservationAge = kUploadReservationDuration * 4 / 5;
 constexpr Duration kRenewalAge = kUploadReservationDuration / 5;
-constexpr Duration kMaxReservationWait = 100ms;
+constexpr Duration kMinReservationWait = 100ms;
 // Another group costs up to ten handshakes, which is a few percent of the CPU time for this much.
 constexpr uint64_t kGroupRotationBytes = 256 * kMiB;
 
@@ -67,7 +67,8 @@ void DirectWriter::RecordFailure() {
   ++pool_.runtime().metrics().GetValue("client_direct_write_failures_total");
   cooldown_.RecordFailure(pool_.runtime().Now(), pool_.upload_window().EstimateDrainTime());
   reservations_.clear();
-  connected_group_ = {};
+  // The group stays, because its handshakes would add to an overload. The gateway replaces one with a failed store.
+  pool_.store_links().RequireProbes();
 }
 
 void DirectWriter::DropUnusableReservations() {
@@ -80,7 +81,7 @@ void DirectWriter::DropUnusableReservations() {
 
 void DirectWriter::RenewReservations(size_t write_bytes) {
   const TimePoint now = pool_.runtime().Now();
-  if (now > std::exchange(last_write_time_, now) + StoreLinks::kIdleTimeout) {
+  if (now > std::exchange(last_write_time_, now) + StoreLinks::kUploadIdleTimeout) {
     stream_bytes_ = 0;
     connected_group_ = {};
   }
@@ -95,7 +96,7 @@ void DirectWriter::RenewReservations(size_t write_bytes) {
       connected_group_ = {};
     }
     // A write does not wait for the handshakes of a whole group.
-    wait_deadline_ = connected_group_ ? now + kMaxReservationWait : now;
+    wait_deadline_ = connected_group_ ? now + std::max(kMinReservationWait, pool_.store_links().GetPeakLatency()) : now;
     request_.Spawn(RequestReservation());
   }
 }
@@ -108,6 +109,7 @@ Task<> DirectWriter::RequestReservation() {
   if (!ids.ok() || ids->stores.size() <= kParityFragmentCount || ids->stores.size() > kMaxMemberCount) {
     co_return cooldown_.RecordFailure(pool_.runtime().Now());
   }
+  pool_.store_links().RecordGatewayLatency(pool_.runtime().Now() - reservation.request_time);
   for (const Endpoint& store : ids->stores) {
     pool_.store_links().PrepareLink(store);
   }

@@ -15,10 +15,15 @@ constexpr Duration kMinSlowLinkCooldown = 8s;
 constexpr Duration kMaxCooldown = 64s;
 constexpr size_t kCoresPerThread = 4;
 constexpr size_t kMaxThreadCount = 4;
-// It bounds the uploads that queue for a store that has stopped.
-constexpr Duration kProbeInterval = 100ms;
+// It bounds the uploads that queue for a store that has stopped. It is just below the silence after which a link with
+// only one-way messages is pinged, so a probe replaces that ping.
+constexpr Duration kProbeInterval = 400ms;
 constexpr Duration kCallTimeout = 1s;
-constexpr Duration kSilenceTimeout = 300ms;
+constexpr Duration kMinSilenceTimeout = 300ms;
+constexpr int kPeaksPerSilenceTimeout = 4;
+constexpr Duration kMaxPeakLatency = 500ms;
+// Below RpcServerOptions::kIdleTimeout.
+constexpr Duration kKeepaliveInterval = 1min;
 
 }  // namespace
 
@@ -43,14 +48,15 @@ class StoreLinks::Connections {
   void Send(uint64_t id, const Address& address, EncodedRequest message) {
     clients_.at(id)->SendEncoded(address, std::move(message));
   }
-  Task<Result<Buffer>> Call(uint64_t id, Address address, EncodedRequest request) {
+  Task<Result<Buffer>> Call(uint64_t id, Address address, EncodedRequest request, Duration silence_timeout) {
     // A call that has been cancelled may start after its link was closed.
     const auto found = clients_.find(id);
     if (found == clients_.end()) {
       co_return MakeError(ErrorCode::kUnavailable);
     }
     const std::shared_ptr<RpcClient> client = found->second;
-    co_return co_await client->CallEncoded(address, std::move(request), kCallTimeout, kSilenceTimeout);
+    co_return co_await client->CallEncoded(address, std::move(request), std::max(kCallTimeout, 2 * silence_timeout),
+                                           silence_timeout);
   }
 
  private:
@@ -79,6 +85,7 @@ struct StoreLinks::Link {
   const uint64_t revocation_count;
   const Remote<Connections> connections;
   TimePoint last_use_time;
+  TimePoint last_upload_time = TimePoint::min();
   uint64_t last_use_index = 0;  // Unlike the time, it orders the uses within one turn of the loop.
   TimePoint next_probe_time;
   bool is_responsive = false;
@@ -94,10 +101,11 @@ uint64_t StoreLinks::GetRevocationCount() const { return rpc_client_.peer_direct
 
 bool StoreLinks::PrepareLink(const Endpoint& store) {
   const std::shared_ptr<Link> link = GetLink(store);
+  link->last_upload_time = link->last_use_time;
   if (link->cooldown.IsActive(link->last_use_time)) {
     return false;
   }
-  if (link->probe.size() == 0 && link->last_use_time >= link->next_probe_time) {
+  if (link->probe.size() == 0 && (!link->is_responsive || link->last_use_time >= link->next_probe_time)) {
     link->next_probe_time = link->last_use_time + kProbeInterval;
     link->probe.Spawn(ProbeStore(*link));
   }
@@ -114,6 +122,24 @@ void StoreLinks::SendUpload(const Endpoint& store, const UploadFragmentRequest& 
   const Link& link = *links_.at(store.address);
   link.connections.Post([id = link.id, address = store.address, message = rpc_client_.EncodeRequest(upload)](
                             Connections& connections) mutable { connections.Send(id, address, std::move(message)); });
+}
+
+bool StoreLinks::IsResponsive(const Endpoint& store) const {
+  const auto found = links_.find(store.address);
+  return found != links_.end() && found->second->is_responsive;
+}
+
+void StoreLinks::RequireProbes() {
+  for (const auto& [address, link] : links_) link->is_responsive = false;
+}
+
+// A longer call has probably waited for a failover, which may have come with the loss of a store.
+void StoreLinks::RecordGatewayLatency(Duration duration) {
+  if (duration < kMaxPeakLatency) gateway_latency_ = duration;
+}
+
+Duration StoreLinks::GetPeakLatency() const {
+  return std::clamp(latency_.GetPeak(runtime_.Now()), gateway_latency_, kMaxPeakLatency);
 }
 
 Task<Result<BufferList>> StoreLinks::Read(Endpoint store, ReadWithPermitRequest request) {
@@ -152,7 +178,9 @@ StoreLinks::Thread& StoreLinks::ChooseThread() {
     return *threads_[last_link_id_ % threads_.size()];
   }
   RpcClientOptions options = rpc_client_.options();
-  options.congestion_monitor = nullptr;  // A slow call has to fail, because the gateway can use other stores.
+  options.congestion_monitor = nullptr;    // A slow call has to fail, because the gateway can use other stores.
+  options.opens_bulk_connections = false;  // No short call would gain from the second handshake.
+  options.keepalive_interval = kKeepaliveInterval;
   Thread& thread = *threads_.emplace_back(new Thread{runtime_, nullptr, {runtime_, options}});
   if (thread_count > 0) {
     auto loop = LoopOwner<Connections>::Start(
@@ -168,9 +196,14 @@ StoreLinks::Thread& StoreLinks::ChooseThread() {
 }
 
 Task<Result<Buffer>> StoreLinks::CallStore(Link& link, EncodedRequest request) {
-  auto call = [id = link.id, address = link.store.address, request = std::move(request)](
-                  Connections& connections) mutable { return connections.Call(id, address, std::move(request)); };
+  const Duration silence_timeout = std::max(kMinSilenceTimeout, kPeaksPerSilenceTimeout * GetPeakLatency());
+  auto call = [id = link.id, address = link.store.address, request = std::move(request),
+               silence_timeout](Connections& connections) mutable {
+    return connections.Call(id, address, std::move(request), silence_timeout);
+  };
+  const TimePoint start_time = runtime_.Now();
   Result<Buffer> response = co_await link.connections.Call(runtime_, std::move(call));
+  if (const TimePoint now = runtime_.Now(); response.ok()) latency_.RecordResponse(link.id, now - start_time, now);
   link.is_responsive = !IsRetryable(response.code());
   if (!link.is_responsive && !link.cooldown.IsActive(runtime_.Now())) {
     LogInfo("bulk data for {} goes through gateways: {}", link.store.name, response.status());
@@ -189,7 +222,10 @@ Task<> StoreLinks::CloseIdleLinks() {
   while (!links_.empty()) {
     co_await runtime_.Sleep(kIdleTimeout / 4);
     const TimePoint now = runtime_.Now();
-    std::erase_if(links_, [&](const auto& entry) { return now >= entry.second->last_use_time + kIdleTimeout; });
+    std::erase_if(links_, [&](const auto& entry) {
+      const Link& link = *entry.second;
+      return now >= link.last_use_time + kIdleTimeout && now >= link.last_upload_time + kUploadIdleTimeout;
+    });
   }
 }
 

@@ -1,11 +1,12 @@
 // A host's links to stores, for the direct path (rpc/schema/direct_path.h). There are at most kMaxLinkCount, and an
-// idle one is closed, so a store has links only from the hosts that are using it. Their sockets and TLS run on threads
+// idle one is closed, so a store has links only from the hosts that use it. Their sockets and TLS run on threads
 // of their own, if the host has the cores.
 #pragma once
 
 #include <map>
 #include <memory>
 
+#include "client/direct/latency_peak.h"
 #include "rpc/rpc_client.h"
 #include "rpc/schema/direct_path.h"
 
@@ -38,6 +39,8 @@ class StoreLinks {
   // An aged file is spread over all stores, and a cyclic access to more stores than links needs a handshake per read.
   static constexpr size_t kMaxLinkCount = 256;
   static constexpr Duration kIdleTimeout = 20s;
+  // For the links that have been prepared for uploads. They are few, and a render task pauses between its frames.
+  static constexpr Duration kUploadIdleTimeout = 10min;
 
   // The links have the options and the revocations of `rpc_client`.
   explicit StoreLinks(RpcClient& rpc_client);
@@ -49,10 +52,19 @@ class StoreLinks {
   Task<> WaitForLink(Endpoint store, TimePoint deadline);
   // Requires that PrepareLink has returned true in this turn of the loop.
   void SendUpload(const Endpoint& store, const UploadFragmentRequest& upload);
+  // False until the link has answered, which takes a handshake at first.
+  bool IsResponsive(const Endpoint& store) const;
+  // Makes PrepareLink return false until the link has answered again.
+  void RequireProbes();
   // Fails at once if the link has failed lately.
   Task<Result<BufferList>> Read(Endpoint store, ReadWithPermitRequest request);
 
   uint64_t GetRevocationCount() const;
+
+  // Of a successful call that carried no payload.
+  void RecordGatewayLatency(Duration duration);
+  // How long even a healthy store may take now: the LatencyPeak of the stores, or the gateway's last latency.
+  Duration GetPeakLatency() const;
 
  private:
   class Connections;
@@ -71,6 +83,8 @@ class StoreLinks {
   std::vector<std::unique_ptr<Thread>> threads_;
   uint64_t last_link_id_ = 0;
   uint64_t use_count_ = 0;
+  LatencyPeak latency_;
+  Duration gateway_latency_{};
   std::map<Address, std::shared_ptr<Link>> links_;
   TaskGroup idle_check_;
 };
