@@ -34,6 +34,27 @@ stalled one delays the write of a mapping's dirty pages, which the limit of 200 
 Opening and closing a session write both, so 0.4, which reads only the first, finds the floor after an unmount. A new process begins with the
 first copy, whichever is older: if a crash tears exactly that write, of less than one sector, the floor is that of the save before.
 
-**Not done.** Waiting only for the last change of what an answer shows needs a field in every reply.
+**One direct write per save.** That "one flush" was still two: each save opened its file with `O_CREAT`, and the disk layer then flushes the
+directory. It also called `fstat`, and wrote through the page cache, in a second hop to a worker. The copies now stay open for 5 s at a time, and a
+record is padded to a page, which one job writes directly and flushes. [live-task-costs.md](live-task-costs.md) has the gain.
 
-**Tests.** `VolumeFloorTest`, `ReleaseClientTest`, `test_mount_state_disk.py` and `test_release_state_disk.py`.
+| Option | Verdict |
+|---|---|
+| A separate file for the padded floor | 0.4 would keep the floor of the session's start. But it needs new space on a full disk, and a third name that detaching must link. |
+| The same two files, padded while a session is open at feature version 5 | Built. 0.4 reads them after an unmount, and always until the upgrade is confirmed. |
+| io_uring, as for the logs | It saves a wake-up. But ext4 updates the file's time before it queues the write, so a stalled journal would block the mount's loop, and its timeout with it. |
+
+**No flush for an old change.** A volume's version rises with every host's change, so a host that only read a busy volume flushed for nearly every
+validation. An answer now has a `change_version`, and waits only if the flushed floor is below that. The floor in memory still rises to the volume's version.
+
+| Answer | Its change version |
+|---|---|
+| Attributes, extents, xattrs, a symlink | The inode's `content_version` |
+| A name that exists | That of the inode that it finds, because every create, link and rename changes the inode. The directory's would be useless in a shared output directory. |
+| An absent name | The directory's |
+| Anything else, a block volume, a mirror, a transaction's view | The volume's version |
+
+The first plan was to use `content_version` on the host, with no new field. That is wrong after a revert or a merge of several entries, which stamp
+their inodes before they become visible, and a host can get a floor in between. So the shard adds the end of the last of each.
+
+**Tests.** `VolumeFloorTest`, `ChangeVersionTest`, `StateFileTest`, `ReleaseClientTest`, `test_mount_state_disk.py` and `test_release_state_disk.py`.

@@ -19,4 +19,8 @@ In the simulator, 2,000 queries in a row take 1.61 ms each without polls and 1.2
 A leader's round is shared by all gateways, and a poll is not. So the leader allows polls only below a quarter of its batch limit
 (reasoned, not tuned). A lease outlasts the read that was polled for, so a batch that can get one takes the leader's round.
 
+A poll first asked every follower: 28 calls per render task. It now asks only as many as a majority needs, and the rest once those have taken twice as
+long as the leader, after which the next poll starts with another follower. A late request is as valid, since it too follows the read's arrival. The
+price is the wait for one given follower instead of the faster of two.
+
 The safeguard removal `term-poll` counts every follower that answers, whatever its term.

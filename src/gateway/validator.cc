@@ -38,13 +38,14 @@ Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryR
     ++leased_answer_count_;
     // The answer is unchanged at every version that the client can have seen.
     co_return VersionedAnswer{std::max(entry->version, query.floor), entry->answer,
-                              leases_.DelegateLease(request.claim, entry->ticket)};
+                              leases_.DelegateLease(request.claim, entry->ticket), entry->change_version};
   }
   ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await RunQuery(query));
   const std::optional<LeaseTicket> ticket = leases_.Accept(response.lease);
   const auto* watch = std::get_if<WatchInodeQuery>(&query.query);
   if (ticket && leases_.Holds(ticket) && watch == nullptr) {
-    cache.Insert(query.view.volume, query.query, {response.answer, response.version, *ticket});
+    cache.Insert(query.view.volume, query.query,
+                 {response.answer, response.version, *ticket, response.GetChangeVersion()});
   }
   response.lease = leases_.DelegateLease(request.claim, ticket, watch != nullptr ? watch->session : SessionId());
   co_return response;
@@ -85,7 +86,7 @@ Task<Result<ValidateResponse>> Validator::CallLeader(ValidateRequest& request, T
   Runtime& runtime = context_.runtime;
   std::optional<TermPoll> poll;
   if (allows_term_polls_ && request.queries.size() <= kMaxPolledQueryCount && runtime.Now() >= next_term_poll_time_) {
-    poll.emplace(context_, group_);
+    poll.emplace(context_, group_, first_polled_follower_index_);
   }
   request.polls_followers = poll.has_value();
   ROWAN_CO_ASSIGN_OR_RETURN(ValidateResponse response,

@@ -40,6 +40,7 @@ class Validator final : public MapSource {
   uint64_t& term_poll_count_;
   bool allows_term_polls_ = false;
   TimePoint next_term_poll_time_;
+  size_t first_polled_follower_index_ = 0;
   LeaseRelay leases_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
 };

@@ -25,7 +25,8 @@ void AnswerCache::Insert(VolumeId volume, const Query& query, Entry entry) {
     if (is_partial && !S_ISDIR(attributes->mode)) attributes->content_version = {};  // See IsPartial.
     if (std::holds_alternative<LookupQuery>(query)) {
       const LeaseTicket inode_ticket{{entry.ticket.keys.subject}, entry.ticket.subject_serial};
-      Insert(volume, GetAttributesQuery{attributes->inode, is_partial}, {entry.answer, entry.version, inode_ticket});
+      Insert(volume, GetAttributesQuery{attributes->inode, is_partial},
+             {entry.answer, entry.version, inode_ticket, entry.change_version});
     }
   }
   const std::string key = MakeKey(volume, query);

@@ -15,6 +15,7 @@ class AnswerCache {
     Result<Answer> answer;
     Version version;
     LeaseTicket ticket;
+    Version change_version;  // As in VersionedAnswer. Only a gateway sets it.
   };
 
   explicit AnswerCache(size_t capacity_bytes) : entries_(capacity_bytes) {}

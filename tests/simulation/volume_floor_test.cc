@@ -33,6 +33,24 @@ TEST_P(VolumeFloorTest, FaultyStateDiskStopsTheHostAtItsSavedFloor) {
   EXPECT_THAT(Read(client, file), IsOkAndHolds(4));
 }
 
+TEST_P(VolumeFloorTest, ChangeOfAnotherFileNeedsNoFlush) {
+  StartCluster();
+  SimulatedClient& writer = MountVolume();
+  const InodeId file = CreateWrittenFile(writer, "texture", 1);
+  const InodeId other_file = CreateWrittenFile(writer, "frame", 2);
+  SimulatedClient& client = MountVolume({.io_timeout = 5s});
+
+  SetDiskFault(client.host(), true);
+  ASSERT_THAT(Run(writer.WritePattern(other_file, kRange, 3)), IsOk());
+  // The later rounds are answered under leases.
+  for (int count = 0; count < 3; ++count, cluster_->RunFor(300ms)) {
+    EXPECT_THAT(Read(client, file), IsOkAndHolds(1));
+    EXPECT_THAT(Run(client.reader().RunQuery(LookupQuery{kRootInode, "texture"})), IsOk());
+    EXPECT_THAT(Run(client.reader().RunQuery(LookupQuery{kRootInode, "absent"})), HasCode(ErrorCode::kNotFound));
+  }
+  EXPECT_THAT(Read(client, other_file), HasCode(ErrorCode::kIoError));
+}
+
 INSTANTIATE_TEST_SUITE_P(, VolumeFloorTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Stalled" : "Failed"; });
 

@@ -40,6 +40,7 @@ class ClientLeases {
   bool CanAnswer(LeaseClaim claim, const LeaseTicket& ticket);
 
   bool Holds(LeaseKey key) const { return holder_.Holds(key); }
+  bool Holds(const LeaseTicket& ticket) const { return holder_.Holds(ticket); }
   // Gives `keys` up, for a mutation that changes them.
   LeaseReturn ReturnKeys(std::span<const LeaseKey> keys);
   void DropWatch(LeaseKey key) { holder_.DropWatch(key); }

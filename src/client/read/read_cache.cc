@@ -10,12 +10,14 @@ constexpr uint64_t kMaxFetchBytes = kMiB;
 constexpr uint64_t kMaxReadAheadBytes = 16 * kMiB;
 constexpr size_t kMaxReadAheadFetchCount = 64;
 constexpr size_t kMaxStreamCount = 1024;
+constexpr size_t kMaxStreamedFileCount = 32;
 constexpr size_t kBlockOverheadBytes = 256;
 
 }  // namespace
 
-ReadCache::ReadCache(size_t capacity_bytes, Fetcher fetcher)
+ReadCache::ReadCache(size_t capacity_bytes, Fetcher fetcher, LeaseCheck is_lease_held)
     : fetcher_(std::move(fetcher)),
+      is_lease_held_(std::move(is_lease_held)),
       max_fetch_bytes_(kMaxFetchBytes),
       max_retained_file_bytes_(capacity_bytes / 2),
       blocks_(capacity_bytes),
@@ -27,7 +29,7 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   range.length = std::min(range.length, file.size - range.offset);
   const uint64_t first_index = range.offset / kBlockBytes;
   const uint64_t end_offset = range.offset + range.length;
-  const std::optional<uint64_t> read_ahead_bytes = GetReadAheadBytes(file, serial, range);
+  const std::optional<uint64_t> read_ahead_bytes = GetReadAheadBytes(file, ticket, range);
 
   // Read-ahead advances in steps of the largest fetch, which takes a fraction of the messages.
   const uint64_t read_ahead_end =
@@ -62,10 +64,28 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   co_return data.Slice(range.offset - first_index * kBlockBytes, range.length);
 }
 
-std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uint64_t serial, ByteRange range) {
+// No read can find such blocks again. Until they were evicted they would displace others, and each new stream would
+// fault fresh memory in.
+void ReadCache::RecordStreamedFile(const StreamedFile& file) {
+  std::erase_if(streamed_files_, [&](const StreamedFile& earlier) {
+    if (is_lease_held_(earlier.ticket)) return false;
+    for (uint64_t index = 0; index * kBlockBytes < earlier.size; ++index) {
+      blocks_.Erase({earlier.ticket.subject_serial, index});
+    }
+    return true;
+  });
+  if (streamed_files_.size() == kMaxStreamedFileCount) streamed_files_.pop_front();
+  if (file.size <= max_retained_file_bytes_) streamed_files_.push_back(file);
+}
+
+std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, const LeaseTicket& ticket,
+                                                     ByteRange range) {
   if (file.size <= kBlockBytes) return 0;
-  Stream* stream = streams_.Find(serial);
-  if (stream == nullptr) stream = &streams_.Insert(serial, {});
+  Stream* stream = streams_.Find(ticket.subject_serial);
+  if (stream == nullptr) {
+    stream = &streams_.Insert(ticket.subject_serial, {});
+    RecordStreamedFile({ticket, file.size});
+  }
   const bool is_sequential = std::exchange(stream->next_offset, range.offset + range.length) == range.offset;
   stream->sequential_bytes = is_sequential ? stream->sequential_bytes + range.length : 0;
   // A single small read at the start is usually of a header.

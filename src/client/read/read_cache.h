@@ -5,6 +5,7 @@
 // blocks with the same serial number are of one version (I6).
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -20,7 +21,9 @@ class ReadCache {
   // Returns nothing unless the ticket's lease still lasted after the bytes were read.
   using Fetcher = std::function<Task<std::optional<BufferList>>(InodeId, ByteRange, LeaseTicket)>;
 
-  ReadCache(size_t capacity_bytes, Fetcher fetcher);
+  using LeaseCheck = std::function<bool(const LeaseTicket&)>;
+
+  ReadCache(size_t capacity_bytes, Fetcher fetcher, LeaseCheck is_lease_held);
 
   // Keeps the read-ahead of all streams together within about `window_bytes`. If that is small, fetches are also short,
   // because a read waits for the whole fetch of its block, and for those of other streams that began earlier.
@@ -46,13 +49,21 @@ class ReadCache {
     uint64_t sequential_bytes = 0;
   };
 
+  struct StreamedFile {
+    LeaseTicket ticket;
+    uint64_t size = 0;
+  };
+
+  // Frees the blocks of recently streamed files whose lease has ended, and adds `file` to those.
+  void RecordStreamedFile(const StreamedFile& file);
   // How far past `range` to read; nothing for a random read.
-  std::optional<uint64_t> GetReadAheadBytes(const Attributes& file, uint64_t serial, ByteRange range);
+  std::optional<uint64_t> GetReadAheadBytes(const Attributes& file, const LeaseTicket& ticket, ByteRange range);
   // Adds a missing block to `fetch`, or to a new fetch that replaces it. A fetch starts when the caller suspends.
   Block StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index, std::shared_ptr<Fetch>& fetch);
   Task<> RunFetch(std::shared_ptr<const Fetch> fetch);
 
   Fetcher fetcher_;
+  LeaseCheck is_lease_held_;
   uint64_t max_fetch_bytes_;
   uint64_t window_bytes_ = UINT64_MAX;
   uint64_t fetching_bytes_ = 0;
@@ -61,6 +72,7 @@ class ReadCache {
   const uint64_t max_retained_file_bytes_;
   LruCache<BlockKey, Block> blocks_;
   LruCache<uint64_t, Stream> streams_;
+  std::deque<StreamedFile> streamed_files_;  // The newest is last.
   TaskGroup fetches_;
 };
 

@@ -22,7 +22,8 @@ struct ViewReader::LeasedState {
   LeasedState(ViewReader& reader, ServerPool& pool, uint64_t cache_bytes)
       : leases(pool, reader.view().volume),
         answers(cache_bytes / 4),
-        blocks(cache_bytes / 16 * 11, std::bind_front(&ViewReader::ReadUnderLease, &reader)),
+        blocks(cache_bytes / 16 * 11, std::bind_front(&ViewReader::ReadUnderLease, &reader),
+               [this](const LeaseTicket& ticket) { return leases.Holds(ticket); }),
         directories(reader, cache_bytes / 16),
         hit_count(pool.runtime().metrics().GetValue("client_leased_answers_total")) {}
 
@@ -258,7 +259,8 @@ Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) 
     }
     if (response.ok() && error.ok()) {
       // Another host's write waits for a watch's renewal only as long as a lease lasts, and a flush may take longer.
-      if (NeedsFloorSave(response->version) && !std::holds_alternative<WatchInodeQuery>(request.query.query)) {
+      if (NeedsFloorSave(response->GetChangeVersion()) &&
+          !std::holds_alternative<WatchInodeQuery>(request.query.query)) {
         ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
       }
       const auto* page = response->answer.ok() ? std::get_if<DirectoryPage>(&*response->answer) : nullptr;
@@ -332,7 +334,7 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
     }
     if (error.ok()) {
       transfer.Finish(response->data.size());
-      if (NeedsFloorSave(response->version)) ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
+      if (NeedsFloorSave(response->GetChangeVersion())) ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
       co_return response;
     }
     if (!co_await attempts.PrepareRetry(error)) co_return error;

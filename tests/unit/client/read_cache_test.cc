@@ -17,6 +17,11 @@ class ReadCacheTest : public testing::Test {
     return fetch_count_;
   }
 
+  size_t GetCachedBytes() const { return cache_.size_bytes(); }
+
+  // A file's lease has the file's size as its serial number.
+  uint64_t revoked_serial_ = 0;
+
  private:
   static constexpr uint64_t kCallBytes = 100'000;
 
@@ -32,13 +37,23 @@ class ReadCacheTest : public testing::Test {
   }
 
   size_t fetch_count_ = 0;
-  ReadCache cache_{32 * kMiB, std::bind_front(&ReadCacheTest::FetchZeros, this)};
+  ReadCache cache_{32 * kMiB, std::bind_front(&ReadCacheTest::FetchZeros, this),
+                   [this](const LeaseTicket& ticket) { return ticket.subject_serial != revoked_serial_; }};
 };
 
 TEST_F(ReadCacheTest, StreamThroughALargeFileFetchesEachMebibyteOnceAndEvictsNothing) {
   EXPECT_EQ(StreamFile(4 * kMiB), 4);
   EXPECT_EQ(StreamFile(64 * kMiB), 64);
   EXPECT_EQ(StreamFile(4 * kMiB), 0);
+}
+
+TEST_F(ReadCacheTest, NewStreamFreesTheBlocksOfARevokedFile) {
+  EXPECT_EQ(StreamFile(8 * kMiB), 8);
+  EXPECT_EQ(StreamFile(2 * kMiB), 2);
+  revoked_serial_ = 8 * kMiB;
+  EXPECT_EQ(StreamFile(kMiB), 1);
+  EXPECT_LT(GetCachedBytes(), 4 * kMiB);
+  EXPECT_EQ(StreamFile(2 * kMiB), 0);
 }
 
 }  // namespace
