@@ -33,10 +33,8 @@ void DivideCache(uint64_t cache_bytes, NodeConfig& node) {
   node.gateway.payload.cache_bytes = cache_bytes - node.gateway.map_cache_bytes;
   node.site.payload.cache_bytes = cache_bytes / 2;
   node.site.map.cache_bytes = cache_bytes / 4;
-  // The meta options apply per Raft group. A cell has one shard per member by default, and the first has the catalog.
-  const uint64_t shard_count = std::max<uint64_t>(node.meta.catalog.shards_per_cell, node.catalog_members.size());
-  const uint64_t group_bytes = cache_bytes / (shard_count + 1);
-  node.meta.shard_state.cache_bytes = group_bytes / 2;
+  // All groups of the server share these two. The record caches can exceed their budget, but stay below twice that.
+  node.meta.shard_state.cache_budget = std::make_shared<CacheBudget>(cache_bytes / 8 * 3);
   node.meta.raft.store.cache_bytes = cache_bytes / 4;
 }
 
