@@ -142,3 +142,12 @@ Seconds for a cold tree of 800 files on an idle machine, with the directories pr
 
 `rm -r` waits for commits and gained nothing, so the writer now needs a request every 300 µs instead of every millisecond. It also
 notices a move of its caller by not being preempted, instead of reading `/proc` each millisecond. Neither was timed by itself.
+
+## Threads only while `current` is busy
+
+A cold task makes about 1,500 other requests, each of which the permanent thread read and passed to the loop. That thread had 27% of a cold mount's samples,
+and a pinned job has no lookup of `current` for it to answer. A release mount now reads on its loop, and starts the threads once 512 such lookups take less than 50 ms.
+
+Unpinned lookups did not get cheaper. In a profile of a serial caller, the checks of the tag and the lease were 3% of the mount's samples; the rest was
+reading, writing, waking and polling. A mount that has had a pin also reads `/proc/TID/timerslack_ns` for each, and the opening of that file was 9% of its samples. What would help is a reply from the caller's
+own core: 7 µs against 35 to 55. FUSE over io_uring gives that, but it needs Linux 6.14 and a module parameter that is off by default.

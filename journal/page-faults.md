@@ -55,3 +55,22 @@ The two were not measured separately.
 
 Huge pages for the whole heap (`MALLOC_CONF=thp:always`), against the cache and TLB misses that fill the profiles: 130k
 reads/s against 140k under the peak load, at the same CPU per operation.
+
+## Cold release mounts
+
+Page faults were 37% of a cold mount's samples. Its anonymous memory after one task of the wave, from 4.6 MB, one run each:
+
+| | MB | Faults |
+|---|---|---|
+| `--no-prefetch`, without the disk cache | 9.6 | 2,107 |
+| `--no-prefetch` | 22.2 | 4,216 |
+| Runs are freed with their last read, without the disk cache | 45.2 | 11,000 |
+| The same with it | 50.3 | 11,253 |
+| Guesses are also copied out of the receive buffer, without the disk cache | 30.7 | 7,393 |
+| The same with it, and its batches halved to 2 MiB | 37.6 | 8,617 |
+
+Freeing a run at its last read was expected to suffice. But one unread page kept its whole receive buffer, so each reply faulted a new one in. A copy is
+cheaper than that. What remains is mostly the guesses themselves, which must be somewhere until they are read.
+
+The disk cache already wrote past the page cache, but read through it, so a remounted host cached each byte twice. It now reads directly, and keeps
+8 MiB of entries of which a read took only a part. The effect on the rate of a stream from that cache was not measured.

@@ -3,7 +3,10 @@
 
 #include <deque>
 
+#include "rpc/schema/job_trace.h"
+#include "rpc/schema/prefetch.h"
 #include "rpc/schema/read_advice.h"
+#include "rpc/schema/release_listing.h"
 #include "simulation/simulated_client.h"
 
 namespace rowan {
@@ -588,7 +591,28 @@ TEST_F(SiteTest, EveryRequestNeedsAChannelGrant) {
   EXPECT_THAT(Run(client.channel().GetRelease(number)), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(Run(reader.RunQuery(GetAttributesQuery{file})), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(Run(reader.Read(file, {0, 1})), HasCode(ErrorCode::kPermissionDenied));
+  const auto call = [&](const auto& request) { return Run(client.pool().Call(request)).code(); };
+  EXPECT_EQ(call(ListReleasedDirectoryRequest{reader.view(), {kRootInode}}), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(call(TraceJobRequest{.channel = kChannel, .job = "shot"}), ErrorCode::kPermissionDenied);
   EXPECT_THAT(Run(client.channel().Close()), HasCode(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(SiteTest, PrefetchReturnsItsRangesInOrderAndRefusesTooMany) {
+  StartCluster(1);
+  WriteFiles(2);
+  const ReleaseNumber number = Publish();
+  SimulatedClient& client = AddReader("site-0", /*allows_failover=*/false);
+  ViewReader reader(client.pool(), GetView(client, number));
+  const InodeRange first{Run(reader.ResolvePath("file-1"))->inode, {100, 5000}};
+  const InodeRange second{Run(reader.ResolvePath("file-0"))->inode, {7, 30}};
+  PrefetchRequest request{reader.view(), first.inode, first.range, {second}};
+  BufferList expected_data = *Run(reader.Read(first.inode, first.range));
+  expected_data.Append(*Run(reader.Read(second.inode, second.range)));
+  EXPECT_EQ(Run(client.pool().Call(request))->data.Flatten().view(), expected_data.Flatten().view());
+  request.further_ranges.assign(kMaxPrefetchRangeCount, second);
+  EXPECT_THAT(Run(client.pool().Call(request)), HasCode(ErrorCode::kInvalidArgument));
+  request.further_ranges = {{second.inode, {0, UINT64_MAX}}};
+  EXPECT_THAT(Run(client.pool().Call(request)), HasCode(ErrorCode::kInvalidArgument));
 }
 
 TEST_F(SiteTest, CompactionKeepsTheExtentsOfARelease) {

@@ -67,15 +67,17 @@ Status EnterUserNamespace() {
   const std::string status_text = ReadProcessFile(getpid(), "status");
   const std::vector<uint64_t> effective = ParseStatusField(status_text, "CapEff", 16);
   const std::vector<uint64_t> bounding = ParseStatusField(status_text, "CapBnd", 16);
-  if (effective.empty() || bounding.empty())
+  if (effective.empty() || bounding.empty()) {
     return MakeError(ErrorCode::kNotSupported, "cannot read /proc/self/status");
+  }
   const bool maps_all_ids = (effective[0] & kIdMappingCapabilities) == kIdMappingCapabilities;
   if (effective[0] != 0 && !maps_all_ids) {
     return MakeError(ErrorCode::kNotPermitted, "a user namespace would end the capabilities {:#x}", effective[0]);
   }
   int ends[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
     return MakeSystemError(errno, "cannot create a socket");
+  }
   FileDescriptor parent_end(ends[0]);
   FileDescriptor child_end(ends[1]);
   const pid_t child_id = fork();

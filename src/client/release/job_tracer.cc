@@ -81,8 +81,9 @@ Task<> JobTracer::ReplayTrace(std::string job, Release release) {
 
   std::vector<std::pair<uint32_t, ByteRange>> ranges;  // With the index of the file.
   for (auto [path_index, index, pages] : trace->blocks) {
-    if (path_index >= files.size() || !files[path_index] || index > files[path_index]->size / kMaskedBlockBytes)
+    if (path_index >= files.size() || !files[path_index] || index > files[path_index]->size / kMaskedBlockBytes) {
       continue;
+    }
     while (pages != 0 && ranges.size() < ReleaseContent::kMaxQueuedRangeCount) {
       const ByteRange run = GetFirstRun(index * kMaskedBlockBytes, pages);
       pages &= ~GetOverlappedPages(run);

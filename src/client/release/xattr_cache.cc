@@ -58,7 +58,7 @@ Task<Result<std::vector<std::string>>> XattrCache::ListNames(std::shared_ptr<Vie
   if (const std::vector<std::string>* cached = names_.Find(key)) co_return *cached;
   ROWAN_CO_ASSIGN_OR_RETURN(names, co_await reader->RunQuery(ListXattrsQuery{attributes.inode}));
   size_t byte_count = kEntryOverheadBytes;
-  for (const std::string& name : names) byte_count += sizeof(name) + name.size();
+  for (const std::string& name : names) byte_count += sizeof(std::string) + name.size();
   co_return names_.Insert(key, std::move(names), byte_count);
 }
 

@@ -38,8 +38,9 @@ struct PrefetchRequest {
   // Exceeds kMaxIoBytes if the sum of the lengths does, also if that sum would overflow.
   size_t GetMaxReplySize() const {
     uint64_t length = std::min<uint64_t>(range.length, kMaxIoBytes + 1);
-    for (const InodeRange& further : further_ranges)
+    for (const InodeRange& further : further_ranges) {
       length += std::min<uint64_t>(further.range.length, kMaxIoBytes + 1);
+    }
     return length;
   }
   // A short reply still costs a message.

@@ -1,0 +1,39 @@
+# A mount namespace for every pinned job
+
+## Problem
+
+Each path through `current` is a FUSE request: 1,354 per task of the wave, 45 ms of CPU time, and a factor of 1.5 on a warm wave. On 6,400 busy hosts, a task's
+716 `stat` calls took 2.4 s. `release exec` avoided that with a tmpfs in its own mount namespace, but only for root on a host whose mounts propagate.
+
+A namespace is easy to enter. The difficulty is that a job must still see a remount, of the release and of every other volume.
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| Any caller | A timeout on `current` | Rejected: unpinned callers share the entry, and no answer may depend on a kernel timeout |
+| Ordinary users | **A user namespace** | Built. Its mounts are slaves, so they follow a host that propagates. It ends `sudo` and shows other owners as `nobody`, hence `--no-namespace`. |
+| Private mounts | Make the host's mounts shared | Rejected: it changes the whole host |
+| | Bind the mount point onto itself, as shared | Rejected: the bind outlasts `umount`, and other volumes still do not propagate |
+| | After a remount, link `releases` to `/proc/PID/fd/N` | Rejected: `realpath` reads that link as text, and loops |
+| | **A thread repeats the host's changes** with `open_tree` and `move_mount` | Built, for root. The job sees them slightly late, and holds an unmounted file system for that long. |
+| Both at once | | A user namespace can neither copy the host's mounts nor drop its own. So it is used only if the release was mounted in another namespace, as for a container, which sees no remount anyway. Otherwise walks stay requests. |
+
+- No process can leave a user namespace, and a security module may allow one but refuse its id maps. So a child creates and tries it, and the supervisor joins it afterwards.
+- The job's mounts are marked shared, in new peer groups. A nested job then follows its parent through the kernel, also where it could not remove the parent's locked tmpfs.
+- The tmpfs is unmounted by descriptor. By path, a late unmount could hit the successor, and propagate to the host.
+
+## The cost of a pin
+
+A scheduler pins each task, so the pin counts against the 45 ms that it saves.
+
+- The mount flushed two copies of its pins, twice per job. No job outlives a crash of the host, so they are now only written.
+- `rowan` loads 57 libraries, with 20,000 symbol relocations, before it reads its arguments. `rowan-exec` is the same code with 13 libraries: 5.0 ms of CPU time
+  against 26.5 on a busy machine, where `true` took 1.8.
+- The end of a namespace waits for an RCU grace period. That is the suspect for a job's exit of 51 ms while the hypervisor stole half of the cores. Not waiting for the inner supervisor would hide that,
+  but leave a zombie per task in a container without an init.
+
+## In the benchmark
+
+`rowan bench render --exec` starts a real job for each task, and waits for its exit. Its command is an idle shell, and the task's thread walks from that shell's root
+directory, so the checks keep their shared state. Each such thread has its own descriptor table: otherwise every job would inherit, and then flush, the other tasks' frames.
