@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "base/codec.h"
 #include "runtime/store_decorator.h"
 
 namespace rowan {
