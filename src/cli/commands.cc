@@ -23,6 +23,7 @@ Command CreateRootCommand() {
   AddGcCommand(root);
   AddNodeCommands(root);
   AddGatewayCommands(root);
+  AddMaintenanceCommands(root);
   AddAccessCommands(root);
   AddLimitCommands(root);
   AddBenchCommands(root);

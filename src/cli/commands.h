@@ -15,6 +15,7 @@ void AddClusterCommands(Command& root);
 void AddDiffCommands(Command& root);
 void AddFsckCommand(Command& root);
 void AddGatewayCommands(Command& root);
+void AddMaintenanceCommands(Command& root);
 void AddGcCommand(Command& root);
 void AddManualCommands(Command& root);
 void AddMirrorCommand(Command& root);

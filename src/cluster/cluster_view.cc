@@ -15,6 +15,7 @@
 #include "cluster/worker_commit_points.h"
 #include "rpc/client_throttle.h"
 #include "rpc/schema/gateway.h"
+#include "rpc/schema/lease.h"
 
 namespace rowan {
 namespace {
@@ -29,6 +30,9 @@ constexpr Duration kTopologySaveInterval = 500ms;
 constexpr Duration kCommitPointSaveInterval = 50ms;
 constexpr Duration kCommitPointForwardingDelay = 10ms;
 constexpr Duration kCommitPointFlushTimeout = 1s;
+
+// An idle host renews its session within this time, and so learns that it must leave.
+constexpr Duration kHostRedirectionDuration = 1500ms;
 
 constexpr size_t kMaxSavedVolumes = 65536;
 // A gateway lists the volumes after a commit of the catalog, at most this often and at most 100 volumes per second.
@@ -48,6 +52,8 @@ struct ReplicatedState {
   uint64_t available_bytes = 0;
   bool are_stores_nearly_full = false;
   GatewayLoads gateway_loads;
+  // Since when HeartbeatResponse::should_hand_over has been set.
+  std::optional<TimePoint> hand_over_time;
   // What a gateway had looked up before its start. It is used only until the catalog has answered.
   std::shared_ptr<const SavedVolumes> initial_volumes = std::make_shared<SavedVolumes>();
   // Set from the catalog's refusal of this node's certificate until a heartbeat succeeds. Such a node would never learn
@@ -91,6 +97,7 @@ struct ClusterView::State : ReplicatedState {
   Status ApplyHeartbeatResponse(const HeartbeatResponse& response, TimePoint send_time);
   Status ApplyTopologyUpdate(const HeartbeatResponse& response);
   void IndexTopology();
+  void RedirectHostsIfNeeded();
   bool IsClusterStarting() const;
 
   // A replica may have replicas of its own.
@@ -126,6 +133,8 @@ struct ClusterView::State : ReplicatedState {
   LoadMeter load_meter{runtime};
   bool is_heartbeat_requested = false;
   WaitQueue heartbeat_requested;
+  bool is_stopping = false;
+  WaitQueue stop_announced;
 
   // By id. A replica is nullopt until its loop has constructed it.
   std::map<uint64_t, std::optional<Remote<State>>> replicas;
@@ -174,6 +183,9 @@ void ClusterView::State::RegisterHandlers() {
       [this](const PeerIdentity&, ListServersRequest request) -> Task<Result<ServerList>> {
         if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
         ROWAN_CO_RETURN_IF_ERROR(CheckNotRejected());
+        // A host that knows only this server still gets the list.
+        if (request.is_probe && hand_over_time)
+          co_return MakeError(ErrorCode::kUnavailable, "{} is in maintenance", self.name);
         co_return ListServers(request);
       });
   rpc_server.Register<AnnounceCatalogRequest>(
@@ -334,6 +346,7 @@ Status ClusterView::State::CheckNotRejected() const {
 NodeReport ClusterView::State::CreateReport() const {
   NodeReport report{.http_address = http_address};
   if (fill_report) fill_report(report);
+  if (hand_over_time) report.gateway_load.reset();
   report.node = self.id;
   report.disk = disk_id;
   report.software_version = ROWAN_VERSION;
@@ -363,8 +376,11 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   const TimePoint send_time = runtime.Now();
   request.report = CreateReport();
   request.rate_usages = client_throttle->MeasureUsage(send_time);
+  request.is_stopping = is_stopping;
+  request.has_redirected_hosts = hand_over_time && send_time >= *hand_over_time + kHostRedirectionDuration;
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
+  if (request.is_stopping) stop_announced.NotifyAll();
   catalog_commit_point = response.commit_point;
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
   for (const auto& [group, commit_point] : response.shard_commit_points) ObserveCommitPoint(group, commit_point);
@@ -383,6 +399,8 @@ Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& respo
   available_bytes = response.available_bytes.value_or(available_bytes);
   if (response.available_bytes) are_stores_nearly_full = response.are_stores_nearly_full;
   gateway_loads = response.gateway_loads;
+  hand_over_time = response.should_hand_over ? std::optional(hand_over_time.value_or(runtime.Now())) : std::nullopt;
+  RedirectHostsIfNeeded();
   const LogIndex previous_version = topology.version;
   const Status status = ApplyTopologyUpdate(response);
   if (topology.version != previous_version) IndexTopology();
@@ -477,6 +495,12 @@ void ClusterView::State::IndexTopology() {
   rpc_server.SetPeerDirectory(peers);
 }
 
+// Hosts return their leases here after they have left, so that no writer waits for the expiry.
+void ClusterView::State::RedirectHostsIfNeeded() {
+  const bool serves_hosts = self.kind == NodeKind::kGateway || self.kind == NodeKind::kSite;
+  rpc_server.SetHostsRefused(serves_hosts && hand_over_time, /*exempt_method=*/SyncClientLeasesRequest::kMethod);
+}
+
 bool ClusterView::State::IsClusterStarting() const {
   return !is_topology_confirmed ||
          std::ranges::any_of(topology.groups, [](const auto& entry) { return !entry.second.has_started; });
@@ -496,6 +520,7 @@ ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc
   state_->seed = std::move(seed);
   rpc_server.SetPeerDirectoryExpiry(state_->topology_expiry_time);
   state_->IndexTopology();
+  state_->RedirectHostsIfNeeded();
 }
 
 ClusterView::~ClusterView() = default;
@@ -562,6 +587,15 @@ void ClusterView::RequestHeartbeat() {
   };
   state_->seed == nullptr ? request_heartbeat(*state_) : state_->seed->main_view.Post(request_heartbeat);
 }
+
+Task<> ClusterView::AnnounceStop() {
+  if (!HasCatalogContact()) co_return;
+  state_->is_stopping = true;
+  RequestHeartbeat();
+  co_await WaitUntil(state_->runtime, state_->stop_announced, state_->runtime.Now() + kHeartbeatTimeout);
+}
+
+bool ClusterView::ShouldHandOver() const { return state_->hand_over_time.has_value(); }
 
 void ClusterView::SetReportFiller(std::function<void(NodeReport&)> filler) {
   state_->fill_report = std::move(filler);

@@ -55,6 +55,10 @@ class ClusterView {
   bool is_topology_confirmed() const;
   // Sends the next heartbeat now: after kStaleEpoch, or when the report has news.
   void RequestHeartbeat();
+  // Tells the catalog that this store is about to stop cleanly. It gives up after a second.
+  Task<> AnnounceStop();
+  // True while this node is in maintenance, and so should lead no group. The view itself then redirects the hosts.
+  bool ShouldHandOver() const;
   // Called for each heartbeat.
   void SetReportFiller(std::function<void(NodeReport&)> filler);
   // `refresher` runs before the report of each heartbeat. With `is_check`, the report answers a CheckNodeRequest

@@ -24,6 +24,7 @@ Json ConvertToJson(const NodeStatus& node) {
     json["version"] = node.report.software_version;
     json["max_feature_version"] = node.report.max_feature_version.value();
   }
+  if (node.maintenance_duration > Duration::zero()) json["maintenance_seconds"] = node.maintenance_duration / 1s;
   if (node.info.kind == NodeKind::kMeta) json["cell"] = node.info.cell;
   if (node.info.kind == NodeKind::kStore) json["placement_group_count"] = node.placement_group_count;
   if (!node.report.http_address.empty()) json["http_address"] = node.report.http_address;
@@ -78,6 +79,7 @@ Json ListBusiest(std::vector<LoadRow<Load>> rows, size_t row_limit) {
 std::string_view GetStateName(const NodeStatus& node) {
   if (!node.info.is_live) return "down";
   if (node.is_fenced) return "fenced";
+  if (node.maintenance_duration > Duration::zero()) return "maintenance";
   return node.info.state == NodeState::kDraining ? "draining" : "up";
 }
 

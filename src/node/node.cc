@@ -97,6 +97,7 @@ Task<Status> Node::HandOver() {
   if (auto* site = std::get_if<SiteServer>(&server_)) {
     co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(*site));
   }
+  if (std::holds_alternative<StoreServer>(server_)) co_await cluster_view_.AnnounceStop();
   auto* meta_server = std::get_if<MetaServer>(&server_);
   if (meta_server == nullptr) co_return {};
   co_return co_await RunWithTimeout(runtime_, kHandOverTimeout, meta_server->TransferLeaderships());

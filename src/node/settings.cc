@@ -90,6 +90,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   table.Read("meta.max_mirror_lag", node.meta.catalog.max_mirror_lag);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
   table.Read("meta.store_replacement_timeout", node.meta.catalog.store_replacement_timeout);
+  table.Read("meta.planned_stop_timeout", node.meta.catalog.planned_stop_timeout);
   table.Read("meta.straggler_timeout", node.meta.catalog.straggler_timeout);
   table.Read("meta.max_batch_rate", node.meta.shard.max_batch_rate);
   if (node.meta.shard.max_batch_rate == 0) table.Fail("meta.max_batch_rate must be at least 1");

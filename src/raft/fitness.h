@@ -14,6 +14,7 @@ struct HostCondition {
   bool is_slow = false;  // See SlownessDetector.
   bool lacks_records = false;
   bool is_unreachable = false;  // For most gateways or most sites.
+  bool is_in_maintenance = false;
 };
 
 // Adds hysteresis: after each unfit period a member is recovering, for twice as long as after the previous one.

@@ -211,6 +211,7 @@ std::string_view RaftCore::GetUnfitReason() const {
   if (write_duration_ >= 2 * config_.options.election_timeout && commit_index_ > log_.durable_index()) {
     return "its disk is stalled";
   }
+  if (host_condition_.is_in_maintenance) return "it is in maintenance";
   if (host_condition_.lacks_records) return "its replica lacks records";
   if (host_condition_.are_reads_stalled) return "its disk completes no reads";
   if (host_condition_.is_slow) return "it gets too little CPU time";

@@ -85,6 +85,10 @@ RaftGroup* RaftHost::FindGroup(GroupId group) {
 
 void RaftHost::SetUnreachable(bool is_unreachable) { state_->context.condition.is_unreachable = is_unreachable; }
 
+void RaftHost::SetInMaintenance(bool is_in_maintenance) {
+  state_->context.condition.is_in_maintenance = is_in_maintenance;
+}
+
 void RaftHost::SetLacksRecords(bool lacks_records) { state_->context.condition.lacks_records = lacks_records; }
 
 bool RaftHost::IsSpaceLow() const { return state_->context.condition.is_space_low; }

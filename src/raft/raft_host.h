@@ -53,6 +53,7 @@ class RaftHost {
   // Makes the member unfit to lead (raft/fitness.h).
   void SetUnreachable(bool is_unreachable);
   void SetLacksRecords(bool lacks_records);
+  void SetInMaintenance(bool is_in_maintenance);
   // What the member tells its leader about its own disk.
   bool IsSpaceLow() const;
   bool AreCheckpointsStalled() const;

@@ -43,7 +43,7 @@ bool SampleForPacketLoss(const Connection& connection, SegmentCounts& sampled_co
   const SegmentCounts counts = connection.GetSegmentCounts();
   const uint32_t segment_count = counts.total_count - sampled_counts.total_count;
   if (segment_count < kMinSampledSegmentCount) return false;
-  return counts.irregular_count - std::exchange(sampled_counts, counts).irregular_count >=
+  return static_cast<int32_t>(counts.irregular_count - std::exchange(sampled_counts, counts).irregular_count) >=
          kMinIrregularShare * segment_count;
 }
 
@@ -506,7 +506,8 @@ bool ClientChannel::HasLostSegments() {
   if (active_link_ == nullptr) return false;
   const Connection& connection = active_link_->primary_connection();
   const uint32_t count = connection.GetSegmentCounts().irregular_count;
-  return count > std::exchange(irregular_segment_count_, count) || connection.HasUnacknowledgedData();
+  return static_cast<int32_t>(count - std::exchange(irregular_segment_count_, count)) > 0 ||
+         connection.HasUnacknowledgedData();
 }
 
 void ClientChannel::SendPing() {

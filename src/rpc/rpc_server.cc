@@ -170,6 +170,10 @@ void RpcServer::Stop() {
 
 void RpcServer::RefuseRequests(Method exempt_method) { state_->context.only_admitted_method_id = exempt_method.id; }
 
+void RpcServer::SetHostsRefused(bool is_refused, Method exempt_method) {
+  state_->context.only_host_method_id = is_refused ? std::optional(exempt_method.id) : std::nullopt;
+}
+
 // Polling keeps notifications off the path of each request.
 Task<> RpcServer::WaitUntilIdle() {
   const auto is_idle = [](const ServerChannel& channel) { return channel.IsIdle(); };

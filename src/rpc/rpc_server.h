@@ -60,6 +60,8 @@ class RpcServer {
   void Stop();
   // From now on, a new request gets kUnavailable unless it is for `exempt_method`.
   void RefuseRequests(Method exempt_method);
+  // While `is_refused`, the methods for hosts fail with kUnavailable, unless a server calls them. Discovery is exempt.
+  void SetHostsRefused(bool is_refused, Method exempt_method);
   // Completes when no request is in progress, and every response has been sent.
   Task<> WaitUntilIdle();
   // Requests of MethodKind::kHostIo that have arrived and have not started, unless a rate limit delays them.

@@ -65,6 +65,10 @@ Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(cons
     ++*registered.error_count;
     return MakeError(ErrorCode::kPermissionDenied, "the role of {:?} does not permit {}", peer.name, method.name);
   }
+  if (only_host_method_id && method_id != *only_host_method_id && method.required_role == Role::kClient &&
+      method.kind != MethodKind::kDiscovery && peer.role != Role::kServer) {
+    return MakeError(ErrorCode::kUnavailable, "server is in maintenance");
+  }
   // An outdated directory exempts only what a new node needs to elect a catalog, which then updates the directory. The
   // error is retryable, because the node may have been added since the last heartbeat.
   if (peer.role == Role::kServer && !peers->node_names.empty() && !peers->node_names.contains(peer.name) &&

@@ -52,6 +52,8 @@ struct ServerContext {
   size_t server_bytes = 0;
   // Set while the server is stopping.
   std::optional<uint16_t> only_admitted_method_id;
+  // Set while the server is in maintenance.
+  std::optional<uint16_t> only_host_method_id;
   BulkPacer pacer{runtime};
   QueueMeter queue_meter{runtime};
   std::unique_ptr<AdmissionPolicy> admission_policy;

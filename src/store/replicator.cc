@@ -266,6 +266,11 @@ bool GroupReplicator::HasPulledSealedMembers(PlacementGroupId id, const Placemen
   return has_pulled_all || complete_count + group.GetWriteQuorum() > group.previous_stores.size();
 }
 
+Result<uint64_t> GroupReplicator::CountIncompleteGroups() {
+  ROWAN_RETURN_IF_ERROR(Refresh());
+  return catch_up_.incomplete_groups().size();
+}
+
 void GroupReplicator::FillReport(NodeReport& report) {
   if (!Refresh().ok()) return;
   for (const auto& [id, epoch] : filled_epochs_) {

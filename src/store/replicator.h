@@ -21,6 +21,7 @@ class GroupReplicator {
   Result<ReplicaStates> GetReplicaStates(const GetReplicaStatesRequest& request);
   // Returns kStale unless `incarnation` is current.
   Status CheckIncarnation(uint64_t incarnation);
+  Result<uint64_t> CountIncompleteGroups();
   void FillReport(NodeReport& report);
   // Sets the counts of groups and of under-replicated objects.
   Task<Status> MeasureReplication(StoreStatus& status);

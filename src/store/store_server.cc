@@ -5,6 +5,7 @@
 
 #include "cluster/worker_group.h"
 #include "payload/erasure_code.h"
+#include "rpc/schema/maintenance.h"
 #include "runtime/space_reserve.h"
 #include "store/bucket_comparison.h"
 #include "store/garbage_sweeper.h"
@@ -41,7 +42,8 @@ class StoreService {
                      &StoreService::InspectObjects, &StoreService::GetReplicaStates, &StoreService::ListBuckets,
                      &StoreService::ListBucketObjects, &StoreService::PullObjects, &StoreService::CollectGarbage,
                      &StoreService::GetStoreStatus, &StoreService::HandleRewrite,
-                     &StoreService::HandleListRecentBuckets, &StoreService::ReadForRepair);
+                     &StoreService::HandleListRecentBuckets, &StoreService::ReadForRepair,
+                     &StoreService::CountIncompleteGroups);
     context_.cluster.SetReportFiller([this](NodeReport& report) { FillReport(report); });
     co_return Status();
   }
@@ -209,6 +211,10 @@ class StoreService {
 
   Task<Result<ReplicaStates>> GetReplicaStates(const PeerIdentity&, GetReplicaStatesRequest request) {
     co_return replicator_.GetReplicaStates(request);
+  }
+
+  Task<Result<uint64_t>> CountIncompleteGroups(const PeerIdentity&, CountIncompleteGroupsRequest) {
+    co_return replicator_.CountIncompleteGroups();
   }
 
   Task<Result<std::vector<BucketDigest>>> ListBuckets(const PeerIdentity&, ListBucketsRequest request) {

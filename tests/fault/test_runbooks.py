@@ -81,6 +81,36 @@ def test_node_is_down(create_small_cluster):
     assert export_file(cluster) == CONTENT
 
 
+def test_planned_maintenance(create_small_cluster):
+    cluster = create_small_cluster()
+    nodes = get_status(cluster)["nodes"]
+    domain = next(node["failure_domain"] for node in nodes if node["name"] == "store-0")
+    names = [node["name"] for node in nodes if node["failure_domain"] == domain]
+    for arguments, message in [((), "either the names of nodes or --failure-domain"), (("store-9",), '"store-9"'),
+                               (("--failure-domain", "attic"), '"attic"'), (("store-0", "--for", "0"), "--for")]:
+        assert message in cluster.run("maintenance", "begin", *arguments, check=False).stderr
+    with Runbook(cluster, "Planned maintenance") as runbook:
+        runbook.run("rowan maintenance begin --failure-domain NAME", NAME=domain)
+        runbook.run("rowan maintenance begin NODE", "gateway-0", NODE="meta-0")
+        status = get_status(cluster)
+        stopped_names = sorted({*names, "meta-0", "gateway-0"})
+        assert sorted(node["name"] for node in status["nodes"] if node["state"] == "maintenance") == stopped_names
+        assert "meta-0" not in {group["leader"] for group in status["groups"]}
+        refusal = runbook.run("rowan maintenance begin NODE", NODE="store-1", check=False)
+        assert refusal.returncode == 1 and "store-0 is in maintenance" in refusal.stderr
+        cluster.kill_nodes(*stopped_names)
+        runbook.run("rowan status")
+        runbook.wait_for_symptom("NAME has been stopped on purpose", NAME="store-0")
+        import_file(cluster, "shots:/frame2")
+        for name in stopped_names:
+            cluster.start_node(name)
+        runbook.run("rowan maintenance end --failure-domain NAME", NAME=domain)
+        runbook.run("rowan maintenance end NODE", "gateway-0", NODE="meta-0")
+        runbook.wait_for_success("rowan status --check")
+    assert {node["state"] for node in get_status(cluster)["nodes"]} == {"up"}
+    assert export_file(cluster, "shots:/frame2") == CONTENT
+
+
 def test_link_is_cut_or_disk_is_stalled(create_networked_cluster):
     host_indexes = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 3, "store-1": 1, "store-2": 2, "gateway-0": 4}
     cluster = create_networked_cluster(host_indexes, 6, ["store-0"])

@@ -57,6 +57,21 @@ TEST_F(ProbeCostTest, PausesOfAGatewayCauseFewProbes) {
   EXPECT_LE(cluster_->GetMetric(kListCountMetric) - initial_count, 3 * kPauseCount);
 }
 
+TEST_F(ProbeCostTest, HostThatMakesEachGatewaySlowMovesRarely) {
+  StartCluster({.gateway_count = 16});
+  SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});
+  TaskGroup load;
+  load.Spawn(WriteRepeatedly(client, CreateWrittenFile(client, "texture")));
+  for (int step = 0; step < 80; ++step) {
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kGateway)) {
+      const bool is_in_use = cluster_->GetNode(name).address == client.pool().current_address();
+      cluster_->simulator().SetHostLink(name, {.round_trip_time = is_in_use ? 100ms : 0ms});
+    }
+    cluster_->RunFor(500ms);
+  }
+  EXPECT_THAT(cluster_->GetMetric("client_slow_servers_total"), testing::AllOf(testing::Ge(2), testing::Le(4)));
+}
+
 TEST_F(ProbeCostTest, HostsProbeFewSitesAndSpreadOverAll) {
   StartCluster({.site_count = 24});
   cluster_->RunFor(10s);

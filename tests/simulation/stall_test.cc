@@ -29,14 +29,34 @@ class StallTest : public ScenarioTest {
       const std::string name =
           kind == NodeKind::kMeta ? cluster_->FindLeader(volume_.group) : cluster_->ListNodes(kind).front();
       TaskGroup throttle;
-      if (fault == Fault::kStarve) {
-        throttle.Spawn(ThrottleHost(name));
-      } else {
-        fault == Fault::kKill ? GetHost(name).Kill() : GetHost(name).Pause(/*freezes_clock=*/false);
-      }
+      InjectFault(name, fault, throttle);
       EXPECT_LT(MeasureLongestCall(3s) / 1ms, max_stall / 1ms);
       EXPECT_LT(MeasureLongestCall(4s) / 1ms, 100);
       EXPECT_TRUE(std::ranges::none_of(errors_, &Future<Status>::is_set));
+    }
+  }
+
+  // The shard's leader, the clients' gateway and one store fail together.
+  void ExpectStallsOfFailureDomain(Fault fault, Duration max_stall) {
+    for (uint64_t seed = 1; seed <= 12; ++seed) {
+      SCOPED_TRACE(fmt::format("fault {}, seed {}", static_cast<int>(fault), seed));
+      StartLoad(seed);
+      TaskGroup throttles;
+      for (const std::string& name :
+           {cluster_->FindLeader(volume_.group), std::string("gateway-0"), fmt::format("store-{}", seed % 4)}) {
+        InjectFault(name, fault, throttles);
+      }
+      EXPECT_LT(MeasureLongestCall(4s) / 1ms, max_stall / 1ms);
+      EXPECT_LT(MeasureLongestCall(4s) / 1ms, 100);
+      EXPECT_TRUE(std::ranges::none_of(errors_, &Future<Status>::is_set));
+    }
+  }
+
+  void InjectFault(const std::string& name, Fault fault, TaskGroup& throttles) {
+    if (fault == Fault::kStarve) {
+      throttles.Spawn(ThrottleHost(name));
+    } else {
+      fault == Fault::kKill ? GetHost(name).Kill() : GetHost(name).Pause(/*freezes_clock=*/false);
     }
   }
 
@@ -80,6 +100,10 @@ TEST_F(StallTest, StoreFault) {
   for (const Fault fault : {Fault::kKill, Fault::kPause, Fault::kStarve}) {
     ExpectStalls(NodeKind::kStore, fault, 250ms);
   }
+}
+
+TEST_F(StallTest, FailureDomainFault) {
+  for (const Fault fault : {Fault::kKill, Fault::kPause, Fault::kStarve}) ExpectStallsOfFailureDomain(fault, 1500ms);
 }
 
 TEST_F(StallTest, SingleShortPausesCauseNoFailover) {

@@ -7,6 +7,7 @@
 #include "catalog/service/audit_log.h"
 #include "catalog/service/publisher_rights.h"
 #include "catalog/status/cluster_status.h"
+#include "catalog/status/maintenance_check.h"
 #include "catalog/volumes/name_reuse.h"
 #include "cluster/clock_poll.h"
 #include "cluster/mirrored_settings.h"
@@ -23,6 +24,7 @@ constexpr Duration kVolumeCreationTimeout = 5s;
 auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodesCommand>(request); }
 auto MakeCommand(const DrainNodeRequest& request) { return ConvertFields<DrainNodeCommand>(request); }
 auto MakeCommand(const RemoveNodeRequest& request) { return ConvertFields<RemoveNodeCommand>(request); }
+auto MakeCommand(const SetMaintenanceRequest& request) { return ConvertFields<SetMaintenanceCommand>(request); }
 auto MakeCommand(const SetGrantRequest& request) { return ConvertFields<SetGrantCommand>(request); }
 auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<RemoveGrantCommand>(request); }
 auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
@@ -160,6 +162,19 @@ Task<Status> AdminHandlers::PrepareName(const PeerIdentity& peer, Request reques
     co_return result.status();
   }
   co_return {};
+}
+
+Task<Result<Empty>> AdminHandlers::HandleSetMaintenance(const PeerIdentity& peer, SetMaintenanceRequest request) {
+  const Semaphore::Permit permit = co_await node_mutex_.Acquire();
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion5)) {
+    co_return MakeError(ErrorCode::kNotSupported, "maintenance needs feature version 5; run `rowan cluster upgrade`");
+  }
+  Status refusal;
+  if (request.duration != Duration::zero()) refusal = co_await CheckMaintenance(replica_, monitor_, request.names);
+  if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
+  if (IsRetryable(refusal.code)) co_return refusal;
+  co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
 }
 
 Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
@@ -397,6 +412,7 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
   server.Register(this, &AdminHandlers::HandlePublish<ActivateCandidateRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
+  server.Register(this, &AdminHandlers::HandleSetMaintenance);
   server.Register(this, &AdminHandlers::HandleNodeStateChange<DrainNodeRequest, NodeState::kDraining>);
   server.Register(this, &AdminHandlers::HandleNodeStateChange<RemoveNodeRequest, NodeState::kRemoved>);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);

@@ -9,6 +9,7 @@
 #include "catalog/topology/node_monitor.h"
 #include "rpc/schema/clone.h"
 #include "rpc/schema/delegation.h"
+#include "rpc/schema/maintenance.h"
 #include "rpc/schema/mirrored_settings.h"
 #include "rpc/schema/volume_name.h"
 
@@ -50,6 +51,7 @@ class AdminHandlers {
   // Whether `redundancy` may be logged.
   Status CheckRedundancy(Redundancy redundancy) const;
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
+  Task<Result<Empty>> HandleSetMaintenance(const PeerIdentity& peer, SetMaintenanceRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
 
@@ -79,7 +81,7 @@ class AdminHandlers {
   RetirementController& retirement_;
   // Each publish is resolved against a state that includes the previous one.
   Semaphore publish_mutex_{1};
-  // Likewise each drain or removal.
+  // Likewise each drain, removal or maintenance.
   Semaphore node_mutex_{1};
 };
 

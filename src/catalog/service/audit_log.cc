@@ -1,5 +1,7 @@
 #include "catalog/service/audit_log.h"
 
+#include <fmt/ranges.h>
+
 #include "cluster/grant_rules.h"
 
 namespace rowan {
@@ -13,6 +15,11 @@ std::string DescribeRequest(const AddNodesRequest& request) {
 std::string DescribeRequest(const DrainNodeRequest& request) { return fmt::format("drain node {:?}", request.name); }
 
 std::string DescribeRequest(const RemoveNodeRequest& request) { return fmt::format("remove node {:?}", request.name); }
+
+std::string DescribeRequest(const SetMaintenanceRequest& request) {
+  if (request.duration == Duration::zero()) return fmt::format("end the maintenance of {}", request.names);
+  return fmt::format("begin a maintenance of {} s for {}", request.duration / 1s, request.names);
+}
 
 std::string DescribeRequest(const CreateVolumeRequest& request) {
   return fmt::format("create volume {:?}", request.name);

@@ -5,6 +5,7 @@
 
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/clone.h"
+#include "rpc/schema/maintenance.h"
 #include "rpc/schema/release_admin.h"
 
 namespace rowan {
@@ -12,6 +13,7 @@ namespace rowan {
 std::string DescribeRequest(const AddNodesRequest& request);
 std::string DescribeRequest(const DrainNodeRequest& request);
 std::string DescribeRequest(const RemoveNodeRequest& request);
+std::string DescribeRequest(const SetMaintenanceRequest& request);
 std::string DescribeRequest(const CreateVolumeRequest& request);
 std::string DescribeRequest(const CloneVolumeRequest& request);
 std::string DescribeRequest(const DeleteVolumeRequest& request);

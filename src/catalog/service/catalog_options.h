@@ -20,6 +20,8 @@ struct CatalogOptions {
   // How long a node may be silent before it is marked as not live, and a store before it is replaced.
   Duration liveness_timeout = 3s;
   Duration store_replacement_timeout = 30s;
+  // How long a store that has stopped cleanly is expected back.
+  Duration planned_stop_timeout = 10min;
   // The leader changes the topology of a running cluster at most this often.
   static constexpr Duration kTopologyChangeInterval = 200ms;
   // How many placement groups one store is filled with at a time. Changes that wait for a member do not count.

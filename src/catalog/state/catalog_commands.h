@@ -251,6 +251,21 @@ struct RecordRefusalCommand {
   Status refusal;
 };
 
+// As SetMaintenanceRequest. Feature version 5.
+struct SetMaintenanceCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::vector<std::string> names;
+  Duration duration{};
+};
+
+// A store has announced its stop, or has sent a heartbeat since. Feature version 5.
+struct RecordStoreStopCommand {
+  using Format = LogEntryFormat;
+  NodeId store;
+  bool is_stopped = false;
+};
+
 using CatalogCommand =
     std::variant<ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand,
                  RemoveGrantCommand, RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand,
@@ -259,7 +274,7 @@ using CatalogCommand =
                  DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
                  FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
-                 ActivateCandidateCommand, CloneVolumeCommand>;
+                 ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -289,6 +304,12 @@ Status ApplyCommand(ApplyContext& context, const DrainNodeCommand& command);
 Status ApplyCommand(ApplyContext& context, const RemoveNodeCommand& command);
 // The effect of draining or removing a node, or the reason why that is refused.
 Result<TopologyChange> PlanNodeStateChange(const Topology& topology, const std::string& name, NodeState state);
+
+// maintenance_commands.cc
+Status ApplyCommand(ApplyContext& context, const SetMaintenanceCommand& command);
+Status ApplyCommand(ApplyContext& context, const RecordStoreStopCommand& command);
+// Fails if `names` is empty or has an unknown name.
+Result<std::set<NodeId>> FindNodesByNames(const Topology& topology, const std::vector<std::string>& names);
 
 // access_commands.cc
 Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command);

@@ -194,6 +194,10 @@ struct CatalogState {
   std::map<LogIndex, MoveCleanup> move_cleanups;
   // No id up to this one is assigned again, because witnesses keep a removed group's term. Feature version 5.
   GroupId max_removed_group;
+  // Feature version 5. A time in the past has no effect.
+  std::map<NodeId, WallTime> maintenance_end_times;
+  // Of the stores that have stopped cleanly, until their next heartbeat. Feature version 5.
+  std::map<NodeId, WallTime> store_stop_times;
 };
 
 }  // namespace rowan

@@ -18,7 +18,10 @@ constexpr size_t kMaxRecentChanges = 64;
 // of an entry's meaning, so it must not change for a released command.
 template <typename Command>
 std::string GetSubject(const Command& command) {
-  if constexpr (requires { command.grant; }) {
+  if constexpr (std::is_same_v<Command, SetMaintenanceCommand>) {
+    // One subject for all nodes, because the leader's check of the quorums depends on every other such command.
+    return "maintenance";
+  } else if constexpr (requires { command.grant; }) {
     return fmt::format("client {}", command.grant.client_name);
   } else if constexpr (requires { command.client_name; }) {
     return fmt::format("client {}", command.client_name);

@@ -8,6 +8,7 @@
 #include "catalog/topology/fence_inheritance.h"
 #include "catalog/topology/node_dependencies.h"
 #include "catalog/topology/placement.h"
+#include "catalog/topology/planned_stops.h"
 #include "cluster/topology_change.h"
 #include "payload/placement.h"
 
@@ -79,6 +80,18 @@ void AddGroups(const CatalogReplica& replica, const Observations& observations, 
   }
 }
 
+void AddMaintenance(const CatalogReplica& replica, const NodeMonitor& monitor, ClusterStatus& status) {
+  for (NodeStatus& node : status.nodes) {
+    const NodeId id = node.info.id;
+    node.maintenance_duration = GetRemainingMaintenance(replica, id);
+    const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
+    if (node.maintenance_duration == Duration::zero() || heartbeat == nullptr) continue;
+    const auto is_led = [&](const GroupOverview& group) { return group.status.leader == id; };
+    const bool serves_hosts = node.info.kind == NodeKind::kGateway || node.info.kind == NodeKind::kSite;
+    node.has_handed_over = serves_hosts ? heartbeat->has_redirected_hosts : std::ranges::none_of(status.groups, is_led);
+  }
+}
+
 void CountPlacementGroupStates(const Topology& topology, const Observations& observations, ClusterStatus& status) {
   for (const PlacementGroup& group : topology.placement_groups) {
     if (group.is_closed && group.stores.empty()) {
@@ -101,6 +114,9 @@ Task<Result<Observations>> ObserveNodes(CatalogReplica& replica, const NodeMonit
     const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
     if (heartbeat != nullptr) observations.checks[id] = {heartbeat->report};
     if (heartbeat == nullptr || !heartbeat->topology_version) observations.nodes_without_topology.insert(id);
+    if (const Duration duration = GetRemainingPlannedStop(replica, id); duration > Duration::zero()) {
+      observations.planned_stops[id] = duration;
+    }
     // Waiting for a node that is known to be down would only delay the answer.
     if (checks_nodes && (node.is_live || heartbeat != nullptr)) {
       checks.Spawn(CheckNode(replica, monitor, node, observations));
@@ -120,6 +136,7 @@ ClusterStatus SummarizeObservations(const CatalogReplica& replica, NodeMonitor& 
   ClusterStatus status{.topology_version = topology.version, .available_bytes = monitor.UpdateAvailableBytes()};
   AddNodes(topology, monitor, observations, status);
   AddGroups(replica, observations, status);
+  AddMaintenance(replica, monitor, status);
   CountPlacementGroupStates(topology, observations, status);
   return status;
 }

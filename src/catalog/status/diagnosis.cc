@@ -30,6 +30,8 @@ Duration ComputeLowerMedian(std::vector<Duration> values) {
   return values[(values.size() - 1) / 2];
 }
 
+int64_t CountMinutes(Duration duration) { return std::chrono::ceil<std::chrono::minutes>(duration).count(); }
+
 class Diagnosis {
  public:
   Diagnosis(const CatalogState& state, const Observations& observations, const ClusterStatus& status)
@@ -153,7 +155,18 @@ class Diagnosis {
     const auto error = observations_.check_errors.find(node.info.id);
     const bool has_error = error != observations_.check_errors.end();
     const NodeReport* report = observations_.FindReport(node.info.id);
+    if (node.maintenance_duration > Duration::zero()) {
+      AddProblem(kNotice, "{0} is in maintenance for another {1} min, or until you run `rowan maintenance end {0}`",
+                 name, CountMinutes(node.maintenance_duration));
+    }
     if (report == nullptr) {
+      if (const auto stop = observations_.planned_stops.find(node.info.id); stop != observations_.planned_stops.end()) {
+        return AddProblem(
+            kDegraded, "{} has been stopped on purpose; start it{}", name,
+            node.info.kind == NodeKind::kStore
+                ? fmt::format(" within {} min, or its data is copied elsewhere", CountMinutes(stop->second))
+                : "");
+      }
       if (has_error) {
         return AddProblem(kDegraded, "{} does not answer ({}); {}", name, error->second,
                           GetAdviceForDownNode(node.info));
@@ -253,6 +266,7 @@ class Diagnosis {
   // With copies and with fragments alike, a put may miss one store, and a complete object survives the loss of two.
   void CheckPlacementGroups() {
     const auto is_down = [&](NodeId store) { return observations_.IsDown(GetNode(store)); };
+    const auto is_dead = [&](NodeId store) { return is_down(store) && !observations_.planned_stops.contains(store); };
     const auto is_unwritable = [&](NodeId store) {
       const NodeReport* report = observations_.FindReport(store);
       return is_down(store) || (report != nullptr && report->is_disk_unwritable);
@@ -272,7 +286,8 @@ class Diagnosis {
       // Until a change has finished, the data is on the previous members.
       const auto down_count =
           std::max(std::ranges::count_if(group.stores, is_down), std::ranges::count_if(group.previous_stores, is_down));
-      degraded_count += down_count == 1;
+      degraded_count += down_count == 1 && (std::ranges::any_of(group.stores, is_dead) ||
+                                            std::ranges::any_of(group.previous_stores, is_dead));
       critical_count += down_count == 2;
       unreadable_count += down_count > 2;
       is_any_writable |= !group.is_closed && std::ranges::count_if(group.stores, is_unwritable) <= 1;

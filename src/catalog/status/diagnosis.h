@@ -31,6 +31,8 @@ struct Observations {
   std::map<NodeId, NodeCheck> checks;
   std::map<NodeId, Status> check_errors;
   std::set<NodeId> nodes_without_topology;
+  // The nodes that are stopped on purpose, and for how long.
+  std::map<NodeId, Duration> planned_stops;
   // Found by asking the shards.
   std::vector<Problem> volume_problems;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/topology/placement.h"
+#include "catalog/topology/planned_stops.h"
 #include "payload/placement.h"
 
 namespace rowan {
@@ -42,11 +43,13 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
     gateway_loads_.erase(node);
   }
   const bool has_first_capacity = request.report.capacity_bytes != 0 && heartbeats_[node].report.capacity_bytes == 0;
-  heartbeats_[node] = {replica_.runtime().Now(), request.topology_version, std::move(request.report)};
+  heartbeats_[node] = {replica_.runtime().Now(), request.topology_version, std::move(request.report),
+                       request.is_stopping, request.has_redirected_hosts};
   if (has_first_capacity) UpdateAvailableBytes();
 
   HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};
   response.are_stores_nearly_full = are_stores_nearly_full_;
+  response.should_hand_over = ShouldHandOver(replica_, nodes.at(node));
   if (nodes.at(node).kind == NodeKind::kGateway) response.gateway_loads = gateway_loads_;
   if (const NodeKind kind = nodes.at(node).kind; kind == NodeKind::kGateway || kind == NodeKind::kSite) {
     response.rate_usages = rate_usages_.ExchangeUsage(node, std::move(request.rate_usages), replica_.runtime().Now());
@@ -55,6 +58,9 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
     response.shard_commit_points = shard_commit_points_;
   }
   replica_.state_machine().FillTopologyUpdate(request.topology_version, response);
+  if (request.is_stopping && replica_.state().topology.HasFeatureVersion(kFeatureVersion5)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await replica_.Propose(RecordStoreStopCommand{node, /*is_stopped=*/true}));
+  }
   co_return response;
 }
 

@@ -14,6 +14,8 @@ struct NodeHeartbeat {
   TimePoint receive_time;
   LogIndex topology_version;
   NodeReport report;
+  bool is_stopping = false;
+  bool has_redirected_hosts = false;
 };
 
 // Null if `report` is, or if it does not mention `group`.

@@ -6,6 +6,7 @@
 #include "catalog/topology/cluster_layout.h"
 #include "catalog/topology/fence_inheritance.h"
 #include "catalog/topology/placement.h"
+#include "catalog/topology/planned_stops.h"
 #include "catalog/topology/replacement_history.h"
 #include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
@@ -94,6 +95,7 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
     if (node.kind != NodeKind::kStore) continue;
     if (std::min(monitor.GetSilence(id), time_since_outage) >= replica.options().store_replacement_timeout) {
       observations.failed_stores.insert(id);
+      if (GetRemainingPlannedStop(replica, id) > Duration::zero()) observations.expected_stores.insert(id);
       if (node.state == NodeState::kActive) failed_domains.insert(node.failure_domain);
     }
     const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
@@ -127,6 +129,19 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
       EstimateRepairGrowth(topology) * static_cast<double>(used_bytes) >
           static_cast<double>(active_capacity_bytes) * kFullStorePercent / 100;
   return observations;
+}
+
+// A crash after the restart is no planned stop.
+Task<> ForgetEndedStops(CatalogReplica& replica, const NodeMonitor& monitor) {
+  TaskGroup proposals;
+  const auto forget_stop = [&](NodeId store) -> Task<> {
+    std::ignore = co_await replica.Propose(RecordStoreStopCommand{store, /*is_stopped=*/false});
+  };
+  for (const auto& [store, stop_time] : std::map(replica.state().store_stop_times)) {
+    const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(store);
+    if (heartbeat != nullptr && !heartbeat->is_stopping) proposals.Spawn(forget_stop(store));
+  }
+  co_await proposals.Join();
 }
 
 void LogChange(const TopologyChange& change) {
@@ -175,6 +190,7 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
   JoinTracker joins;
   ReplacementHistory replacements;
   while (true) {
+    co_await ForgetEndedStops(replica, monitor);
     monitor.UpdateAvailableBytes();
     // No other command changes a group that has not started, so these stay current during the suspension.
     std::vector<GroupInfo> started_groups =

@@ -47,6 +47,8 @@ constexpr Duration kMinSlownessProbeDelay = 50ms;
 constexpr Duration kSlownessProbeInterval = 500ms;
 // One stall may be a single burst at the server, which all of its hosts see.
 constexpr Duration kMaxRepeatedStallInterval = 10s;
+// If all servers are overloaded, each is the slower one at times, and every move repeats the requests in progress.
+constexpr Duration kMinSlowMoveInterval = 2s;
 constexpr Duration kMinSuspectedSilence = 2 * RpcClientOptions::kPingInterval;
 
 struct RetainedServers {
@@ -310,6 +312,7 @@ Task<> ServerPool::CheckSuspectedServers() {
 
 Task<> ServerPool::LeaveServerIfSlow(Address address) {
   if (address != current_address_ && IsAvoided(address)) co_return;
+  if (address == current_address_ && runtime().Now() < next_slow_move_time_) co_return;
   const Duration delay = kMinSlownessProbeDelay + runtime().GetRandomDuration(kMinSlownessProbeDelay);
   if (co_await MeasureResponseTime(rpc_client_, address, delay, kMinSlowResponseTime) < kMinSlowResponseTime) {
     comparison_backoff_.Reset();
@@ -325,6 +328,12 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
     co_return;
   }
   LogInfo("leaving {}, which answers much more slowly than {}", address, alternative);
+  if (address == current_address_) {
+    const TimePoint now = runtime().Now();
+    if (now > next_slow_move_time_ + kAvoidanceDuration) slow_move_interval_ = {};
+    slow_move_interval_ = std::clamp<Duration>(4 * slow_move_interval_, kMinSlowMoveInterval, kAvoidanceDuration);
+    next_slow_move_time_ = now + slow_move_interval_;
+  }
   LeaveServer(address, alternative);
 }
 

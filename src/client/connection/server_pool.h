@@ -190,6 +190,9 @@ class ServerPool {
   // When a read, query or mutation last ended without a retryable error.
   TimePoint last_completion_time_ = TimePoint::min();
   Backoff comparison_backoff_{runtime(), 1s, 16s};
+  // Before this time, no server is left for being slow. The interval grows while such moves follow each other.
+  TimePoint next_slow_move_time_;
+  Duration slow_move_interval_{};
   // The latest stall that has been counted, and its server.
   TimePoint last_stall_time_;
   Address stalled_address_;

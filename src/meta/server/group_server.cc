@@ -43,6 +43,7 @@ Task<Status> GroupServer::Open(GroupConfig config) {
 
 Task<Result<NodeReport>> GroupServer::CreateReport(bool is_check) {
   if (is_check && auditor_) co_await auditor_->Refresh();
+  raft_host_.SetInMaintenance(context_.cluster.ShouldHandOver());
   NodeReport report{.groups = {group_->GetStatus()}, .is_disk_unwritable = raft_host_.IsSpaceLow()};
   if (raft_host_.AreCheckpointsStalled()) {
     report.AddProblem(Severity::kDegraded,

@@ -46,6 +46,8 @@ struct HeartbeatResponse {
   static constexpr size_t kBaseFieldCount = 6;
   RateUsages rate_usages;               // For a gateway or site: the sums over all others.
   bool are_stores_nearly_full = false;  // Valid if `available_bytes` is set.
+  // The sender is in maintenance, and should lead no group and serve no host.
+  bool should_hand_over = false;
 };
 
 struct HeartbeatRequest {
@@ -59,6 +61,10 @@ struct HeartbeatRequest {
 
   static constexpr size_t kBaseFieldCount = 3;
   RateUsages rate_usages;
+  // Of a store that is about to stop cleanly. The response follows the commit of that fact.
+  bool is_stopping = false;
+  // The sender has followed `should_hand_over` for long enough that its hosts have left.
+  bool has_redirected_hosts = false;
 
   NodeId GetSender() const { return report.node; }
 };

@@ -22,6 +22,10 @@ struct NodeStatus {
   NodeReport report;
   uint32_t placement_group_count = 0;  // Of a store, including the groups that it is leaving.
   bool is_fenced = false;              // By an administrator, on any shard.
+
+  static constexpr size_t kBaseFieldCount = 6;
+  Duration maintenance_duration{};  // What remains of it.
+  bool has_handed_over = false;     // In maintenance: it leads no group, and its hosts have left.
 };
 
 struct GroupOverview {

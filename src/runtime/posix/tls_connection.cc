@@ -147,7 +147,10 @@ class TlsConnection final : public Connection {
     tcp_info info{};  // Linux before 5.4 leaves tcpi_rcv_ooopack at 0.
     socklen_t info_size = sizeof(info);
     if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0) return {};
-    return {info.tcpi_data_segs_in + info.tcpi_data_segs_out, info.tcpi_total_retrans + info.tcpi_rcv_ooopack};
+    // A busy peer's delayed acknowledgement causes a needless retransmission, which it reports as a duplicate. So the
+    // count falls again after a round trip.
+    return {info.tcpi_data_segs_in + info.tcpi_data_segs_out,
+            info.tcpi_total_retrans - info.tcpi_dsack_dups + info.tcpi_rcv_ooopack};
   }
 
   SendProgress GetSendProgress() override {
