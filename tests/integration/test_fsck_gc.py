@@ -58,6 +58,15 @@ def test_lost_object_fails_and_names_file(cluster):
     assert (report["lost_object_count"], report["affected_files"]) == (1, ["assets:/damaged"])
 
 
+def test_object_that_a_clone_has_lost_with_its_purged_source_names_the_clones_file(cluster):
+    cluster.run("volume", "clone", "assets", "trial")
+    cluster.run("volume", "delete", "assets", "--purge", "--yes", "--force")
+    damage_copies(cluster, cluster.list_nodes("store"))
+    for arguments in ([], ["trial"]):
+        result = cluster.run("--json", "fsck", *arguments, check=False)
+        assert (result.returncode, json.loads(result.stdout)["affected_files"]) == (1, ["trial:/damaged"])
+
+
 def test_stopped_stores_are_not_reported_as_loss(cluster):
     cluster.kill_nodes("store-0")
     report = cluster.run_json("fsck")

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness import wait_until
-from mirror_support import get_error
+from mirror_support import export_file, get_error, recover_volumes, run_mirror
 from monitoring_support import fetch_metrics
 from mount_support import MIB
 from release_support import SmallChannel
@@ -124,3 +124,23 @@ def test_partial_release_builds_on_the_release_that_is_current_when_it_activates
     cluster.start_node("site-0")
     assert (nightly.wait(120), urgent.wait(120)) == (0, 0)
     assert read_tree(current) == {"version": b"nightly", "wood/tile": b"new", "steel/tile": b"later"}
+
+
+def test_mirror_copies_a_partial_release_without_ever_showing_it(channel, create_cluster):
+    cluster, source = channel.cluster, channel.source
+    target = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    (source / "steel/tile").write_text("unreleased")
+    (source / "steel/added").write_text("unreleased")
+    run_mirror(cluster, target)
+    for text in ("first fix", "second fix"):
+        (source / "wood/tile").write_text(text)
+        publish_only(channel, "assets:wood")
+    assert len(run_mirror(cluster, target)["skipped_snapshots"]) == 1, "the first fix is no longer current"
+    assert export_file(target, "assets:/steel/tile") == b"unreleased"
+
+    recover_volumes(target, ["assets"])
+    assert read_tree(target.mount("assets").path) == read_tree(source)
+    assert read_tree(target.mount_release("assets").path / "current/assets") == {
+        "version": b"old", "wood/tile": b"second fix", "steel/tile": b"old"}
+    assert "mirror" in get_error(target, "release", "publish", "assets", "--only", "assets:steel")
+    target.run("fsck")

@@ -17,8 +17,6 @@ import time
 import urllib.request
 from pathlib import Path
 
-import nbd
-
 from harness import Cluster
 
 MIB = 1 << 20
@@ -131,6 +129,7 @@ def time_export(cluster: Cluster, location: str, expected: dict[str, bytes]) -> 
 def measure_clones(cluster: Cluster, root: Path, count: int, repeat_count: int) -> None:
     (root / "tree").mkdir()
     import_files(cluster, "assets:/tree", count, b"")
+    assert cluster.run_json("volume", "show", "assets")["inode_count"] > count
     begin_milliseconds, view = time_command(cluster, "transaction", "begin", root / "tree")
     cluster.run("transaction", "abort", view)
     # Each repetition reads its own directory, so that no volume has its records in a cache.
@@ -157,7 +156,9 @@ def measure_clones(cluster: Cluster, root: Path, count: int, repeat_count: int) 
 
 
 def measure_block_clone(cluster: Cluster) -> None:
-    """Each write is in a chunk of its own."""
+    """Each write is in a chunk of its own. It needs the package python3-libnbd."""
+    import nbd  # type: ignore[import]
+
     cluster.run("volume", "create", "disk", "--block", "1T")
     offsets = range(0, 1 << 40, 1 << 26)
     device = nbd.NBD()

@@ -72,7 +72,8 @@ Task<Status> SnapshotCut::HoldVolumes(uint64_t hold_id) {
 }
 
 Task<Status> SnapshotCut::DrainVolume(const SnapshotSource& source, Duration duration, bool is_last) {
-  const DrainVolumeRequest request{source.volume.group, source.volume.id, publish_.attempt, duration, is_last};
+  const DrainVolumeRequest request{
+      source.volume.group, source.volume.id, publish_.attempt, duration, is_last, /*is_partial=*/!source.paths.empty()};
   ROWAN_CO_ASSIGN_OR_RETURN(const Duration delay, co_await CallShard(source, request));
   if (duration == Duration::zero()) co_return Status();
   drained_volumes_.insert(source.volume.id);

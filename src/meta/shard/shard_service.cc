@@ -312,7 +312,8 @@ Task<Result<bool>> ShardService::HandleWaitForLock(const PeerIdentity& /*peer*/,
 
 Task<Result<Duration>> ShardService::HandleDrain(const PeerIdentity& /*peer*/, DrainVolumeRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  if (request.duration > Duration::zero() && leadership_->compactor.DelaysPublish(request.volume, request.attempt)) {
+  if (request.duration > Duration::zero() && !request.is_partial &&
+      leadership_->compactor.DelaysPublish(request.volume, request.attempt)) {
     co_return MakeError(ErrorCode::kConflict, "it is being compacted first");
   }
   co_return leadership_->drains.HandleRequest(request);

@@ -30,6 +30,7 @@ struct DrainVolumeRequest {
   bool is_last = false;  // No other drain fits before the timeout of the publish.
 
   static constexpr size_t kBaseFieldCount = 4;
+  bool is_partial = false;  // The release keeps few of the volume's objects, so it does not wait for compaction.
 };
 
 }  // namespace rowan

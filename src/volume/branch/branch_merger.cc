@@ -54,6 +54,7 @@ size_t BranchMerger::MergeChunk(const RecordKey& key) {
 void BranchMerger::MergeEntry(const RecordKey& key) {
   EntryChange change(volume_.map, branch_, key);
   if (!change.IsChanged()) return;
+  changes_.names[key.inode].insert(change.own ? change.own->name : change.base->name);
   VolumeMap& map = volume_.map;
   const InodeId directory = RemoveBranchTag(key.inode);
   // The validation has found the live entry equal to that of the base.
@@ -72,7 +73,8 @@ void BranchMerger::MergeInode(const InodeChange& change) {
   if (!IsLinked(&live.value)) return;
   if (!own->IsDirectory() || change.base == nullptr || change.IsRemoved() || change.IsMoved() ||
       change.HasOwnPermissions()) {
-    changed_inodes_.push_back(change.id);
+    changes_.inodes.push_back(change.id);
+    changes_.names[own->parent].insert(own->name);
   }
   if (change.IsRemoved()) return UnlinkStagedInode(context_, change.id);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "volume/branch/branch_changes.h"
+#include "volume/branch/commit_log.h"
 #include "volume/operations/operations.h"
 
 namespace rowan::volume {
@@ -14,8 +15,7 @@ class BranchMerger {
 
   // `key` is that of a stored record of the branch. Returns the work done.
   size_t Merge(const RecordKey& key);
-  // For CommittedInodes.
-  std::vector<InodeId> TakeChangedInodes() { return std::move(changed_inodes_); }
+  MergedChanges TakeChanges() { return std::move(changes_); }
 
  private:
   size_t MergeChunk(const RecordKey& key);
@@ -31,7 +31,7 @@ class BranchMerger {
   LiveVolume& volume_;
   CommitProgress& commit_;
   const Branch& branch_;
-  std::vector<InodeId> changed_inodes_;
+  MergedChanges changes_;
 };
 
 }  // namespace rowan::volume

@@ -5,10 +5,21 @@ namespace {
 
 // It is part of the state machine's definition, like kReclamationBudget.
 constexpr size_t kMaxDeletedRowCount = 16;
+constexpr size_t kMaxPathDepth = 2048;
+
+std::vector<std::string> ListPathNames(VolumeMap& map, InodeId directory) {
+  std::vector<std::string> names;
+  while (directory && RemoveBranchTag(directory) != kRootInode && names.size() < kMaxPathDepth) {
+    const Inode& inode = map.GetVisibleInode(directory);
+    names.push_back(inode.name);
+    directory = inode.parent;
+  }
+  return {names.rbegin(), names.rend()};
+}
 
 }  // namespace
 
-void LogCommittedInodes(LiveVolume& volume, const CommittedInodes& row) {
+void LogCommittedInodes(LiveVolume& volume, const OpenTransaction& transaction, MergedChanges changes) {
   VolumeHeader& header = volume.header;
   Version& first_version = header.transactions.first_logged_version;
   // The transaction's own base is a snapshot.
@@ -23,9 +34,28 @@ void LogCommittedInodes(LiveVolume& volume, const CommittedInodes& row) {
                         : Version(KeyReader::SkipVolumePrefix(rows.back().key).ReadInteger());
   }
   // The base of a release is a named snapshot, or a later one.
-  if (row.inodes.empty() || header.snapshot_name_count + header.deleted_snapshot_count == 0) return;
+  if (changes.names.empty() || header.snapshot_name_count + header.deleted_snapshot_count == 0) return;
+  CommittedInodes row{transaction.id, transaction.request_version, std::move(changes.inodes)};
+  for (auto& [directory, names] : changes.names) {
+    row.directories.push_back({RemoveBranchTag(directory), ListPathNames(volume.map, directory), std::move(names)});
+  }
   volume.store().Put(volume.MakeKey(VolumeTable::kCommittedInodes, header.version), EncodeToString(row));
   if (!first_version) first_version = header.version;
+}
+
+Status CheckCommitsAreLogged(const VolumeHeader& header, Version base) {
+  const TransactionTable& table = header.transactions;
+  if (header.backup.IsMirror() || table.last_mirrored_version > base) {
+    return MakeError(
+        ErrorCode::kNotPermitted,
+        "a mirror does not know the transactions of its source, so --only could split one; publish all of it");
+  }
+  if (header.backup.last_revert_version > base && (table.outcome_count > 0 || table.last_mirrored_version)) {
+    return MakeError(
+        ErrorCode::kNotPermitted,
+        "it has been reverted since its last full release, so --only could split a transaction; publish all of it");
+  }
+  return {};
 }
 
 }  // namespace rowan::volume

@@ -1,10 +1,17 @@
-// The inodes that committed transactions have changed, by which a partial release knows whether it would split one.
-// A row is needed only while an older snapshot exists.
+// The inodes and names that committed transactions have changed, by which a partial release knows whether it would
+// split one. A row is needed only while an older snapshot exists.
 #pragma once
 
 #include "volume/map/live_volume.h"
 
 namespace rowan::volume {
+
+struct CommittedDirectory {
+  using Format = StoredRecordFormat;
+  InodeId inode;
+  std::vector<std::string> path;  // From the root, as the transaction saw it.
+  std::set<std::string> names;    // Those that it has added or removed, and those of the inodes that it has changed.
+};
 
 // A row of kCommittedInodes: what one log entry of a commit has merged.
 struct CommittedInodes {
@@ -13,9 +20,18 @@ struct CommittedInodes {
   Version request_version;  // An inode with a lower content version does not have the transaction's change.
   // Without the directories of which only the entries and times have changed.
   std::vector<InodeId> inodes;
+  std::vector<CommittedDirectory> directories;
+};
+
+// The same, as the merge collects it.
+struct MergedChanges {
+  std::vector<InodeId> inodes;
+  std::map<InodeId, std::set<std::string>> names;  // By directory, as the branch numbers it.
 };
 
 // Adds a row at the header's version, and deletes a few that no snapshot precedes.
-void LogCommittedInodes(LiveVolume& volume, const CommittedInodes& row);
+void LogCommittedInodes(LiveVolume& volume, const OpenTransaction& transaction, MergedChanges changes);
+// Fails if a transaction may have reached the volume since the snapshot `base` without a row, or have been undone.
+Status CheckCommitsAreLogged(const VolumeHeader& header, Version base);
 
 }  // namespace rowan::volume

@@ -6,7 +6,8 @@
 #include <filesystem>
 #include <set>
 
-#include "volume/branch/commit_log.h"
+#include "volume/branch/snapshot_trees.h"
+#include "volume/branch/split_detector.h"
 #include "volume/map/incomplete_inodes.h"
 
 namespace rowan::volume {
@@ -16,10 +17,6 @@ constexpr size_t kRecordsPerRead = 128;
 constexpr size_t kLogRowsPerRead = 16;
 constexpr size_t kMaxInodeCount = 2'000'000;
 constexpr size_t kMaxOverrideBytes = 512 * kMiB;
-constexpr size_t kMaxPathBytes = 4096;
-constexpr size_t kMaxNamedPaths = 5;
-
-using Path = std::vector<std::string>;
 
 Path SplitPath(const std::string& text) {
   Path path;
@@ -27,12 +24,6 @@ Path SplitPath(const std::string& text) {
     if (!name.empty() && name != ".") path.push_back(name.string());
   }
   return path;
-}
-
-std::string FormatPath(const Path& path) { return fmt::format("/{}", fmt::join(path, "/")); }
-
-bool StartsWith(const Path& path, const Path& prefix) {
-  return std::ranges::mismatch(prefix, path).in1 == prefix.end();
 }
 
 // Omits each path that is at or below another.
@@ -45,42 +36,6 @@ Result<std::vector<Path>> NormalizePaths(const std::vector<std::string>& texts) 
     if (paths.empty() || !StartsWith(path, paths.back())) paths.push_back(path);
   }
   return paths;
-}
-
-template <typename T>
-std::optional<T> ReadRecord(RecordHistory& history, Version snapshot, InodeId inode, uint64_t index = 0) {
-  const std::optional<std::string> value = history.Read({T::kKind, inode, index}, snapshot);
-  if (!value) return std::nullopt;
-  return DecodeStored<T>(history.store(), SplitStamp(history.store(), *value).payload);
-}
-
-// Nullopt if `directory` has no such entry.
-std::optional<Inode> LookUpChild(RecordHistory& history, Version snapshot, InodeId directory, const std::string& name) {
-  const std::optional<Entry> entry = ReadRecord<Entry>(history, snapshot, directory, ComputeCookie(directory, name));
-  return entry && entry->name == name ? ReadRecord<Inode>(history, snapshot, entry->inode) : std::nullopt;
-}
-
-std::string BuildPath(RecordHistory& history, Version snapshot, InodeId id) {
-  std::string path;
-  while (id != kRootInode && path.size() < kMaxPathBytes) {
-    const std::optional<Inode> inode = ReadRecord<Inode>(history, snapshot, id);
-    if (!inode) break;
-    path.insert(0, "/" + inode->name);
-    id = inode->parent;
-  }
-  return path.empty() ? "/" : path;
-}
-
-uint64_t CountNames(const std::optional<Inode>& inode) {
-  if (!inode) return 0;
-  return inode->IsDirectory() ? std::min<uint64_t>(inode->attributes.link_count, 1) : inode->attributes.link_count;
-}
-
-bool HaveSamePermissions(const Inode& left, const Inode& right) {
-  const auto get_fields = [](const Attributes& attributes) {
-    return std::tie(attributes.mode, attributes.user_id, attributes.group_id, attributes.has_xattrs);
-  };
-  return get_fields(left.attributes) == get_fields(right.attributes);
 }
 
 // One inode in the base and in the source.
@@ -110,25 +65,12 @@ class CompositePlanner {
     }
     for (const auto& [id, directory] : parents_) SetOverride({RecordKind::kInode, id}, EncodeToString(directory));
     SetOverride({RecordKind::kUsage}, EncodeToString(usage_));
-    ROWAN_CO_RETURN_IF_ERROR(co_await CheckTransactions());
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckTransactions(paths));
     ROWAN_CO_RETURN_IF_ERROR(co_await CopyBaseOverrides());
     co_return std::move(overrides_);
   }
 
  private:
-  // The names that an inode has at the paths.
-  struct Links {
-    uint64_t base_count = 0;
-    uint64_t source_count = 0;
-    LinkName source_link;  // One of them, as the result has it.
-  };
-
-  // An inode that the result has as the source does, and the base does not.
-  struct Change {
-    Version base_version;              // Its content version there, or Version().
-    bool has_changed_outside = false;  // It has gained or lost a name outside the paths.
-  };
-
   template <typename Function>
   auto Read(Function function) -> Task<Result<std::invoke_result_t<Function, RecordHistory&>>> {
     if (links_.size() > kMaxInodeCount || override_bytes_ > kMaxOverrideBytes) {
@@ -304,7 +246,7 @@ class CompositePlanner {
   Task<Status> CountLinks(Version snapshot, const Inode& root, const LinkName& root_link) {
     std::vector<RecordKey> cursors;
     const auto add_link = [&](const Inode& inode, LinkName link) {
-      Links& links = links_[inode.id()];
+      LinkCounts& links = links_[inode.id()];
       ++(snapshot == recipe_.base ? links.base_count : links.source_count);
       if (snapshot == recipe_.source) links.source_link = std::move(link);
       if (inode.entry_count > 0) cursors.push_back({RecordKind::kEntry, inode.id()});
@@ -349,24 +291,31 @@ class CompositePlanner {
 
   Task<Status> ReplaceInode(const InodePair& pair) {
     const auto& [id, base, source] = pair;
-    const Links& links = links_.at(id);
+    const LinkCounts& links = links_.at(id);
     const uint64_t outside_count = CountNames(base) - links.base_count;
     // Compaction changes the records of a file, but not its content version.
     const bool is_unchanged =
         CountNames(base) > 0 && source && base->attributes.content_version == source->attributes.content_version;
     const bool is_kept = links.source_count > 0;
     if (is_kept && !source->writers.empty()) co_return co_await RefuseUnfinishedFile(id);
-    if (is_kept && outside_count > 0 && (!is_unchanged || source->IsDirectory())) {
+    bool is_outdated = false;  // The names outside the paths keep a content that has changed.
+    if (outside_count > 0 && CountNames(source) > 0 && (!is_unchanged || source->IsDirectory())) {
       ROWAN_CO_ASSIGN_OR_RETURN(const bool is_equal, co_await CompareContent(*base, *source));
-      if (!is_equal) co_return co_await RefuseSharedInode(id, links.source_link);
+      if (!is_equal && is_kept) co_return co_await RefuseSharedInode(id, links.source_link);
+      is_outdated = !is_equal;
     }
     if (!is_unchanged || links.base_count != links.source_count) {
       changes_[id] = {base ? base->attributes.content_version : Version(),
-                      outside_count != CountNames(source) - links.source_count};
+                      is_outdated || outside_count != CountNames(source) - links.source_count};
     }
 
     const bool keeps_records = outside_count > 0 || (is_kept && is_unchanged);
     std::optional<Inode> result = keeps_records ? base : (is_kept ? source : std::nullopt);
+    // Hosts share an inode between releases for as long as its content version is the same.
+    if (result && (result->IsDirectory() ? id != kRootInode && result->parent != links.source_link.parent
+                                         : CountNames(result) != outside_count + links.source_count)) {
+      result->attributes.content_version = recipe_.composite;
+    }
     if (result && !result->IsDirectory()) result->attributes.link_count = outside_count + links.source_count;
     if (is_kept && id != kRootInode && CountNames(result) == 1) {
       result->parent = links.source_link.parent;
@@ -381,6 +330,7 @@ class CompositePlanner {
     if (keeps_records) co_return {};
     CountUsage(base, -1);
     CountUsage(result, 1);
+    if (result && !result->removals.empty()) usage_.estimated_files.insert(id);
     std::set<RecordKind> kinds;
     for (const std::optional<Inode>& inode : {base, result}) {
       if (inode && inode->mapped_bytes > 0) kinds.insert(RecordKind::kChunk);
@@ -440,57 +390,24 @@ class CompositePlanner {
     }
   }
 
-  // Whether the result lacks the change that the transaction of `request_version` has made to an inode.
-  bool IsWithheld(const InodePair& pair, Version request_version) const {
-    const auto& [id, base, source] = pair;
-    if (const auto change = changes_.find(id); change != changes_.end()) return change->second.has_changed_outside;
-    if (CountNames(base) == 0) return CountNames(source) > 0;
-    if (base->attributes.content_version < request_version) return true;
-    // An earlier partial release may have raised the content version of a directory above its paths.
-    return base->IsDirectory() &&
-           (CountNames(source) == 0 || !HaveSamePermissions(*base, *source) || base->name != source->name);
-  }
-
-  Task<Status> CheckTransactions() {
+  Task<Status> CheckTransactions(const std::vector<Path>& paths) {
+    const SplitDetector detector(recipe_.base, recipe_.source, paths, links_, changes_);
     std::set<TransactionId> added_transactions;
     ROWAN_CO_RETURN_IF_ERROR(co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
-      for (const InodeId id : row.inodes) {
-        const auto change = changes_.find(id);
-        if (change != changes_.end() && change->second.base_version < row.request_version) {
-          added_transactions.insert(row.transaction);
-        }
-      }
+      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_added, co_await Read([&](RecordHistory& history) {
+                                  return detector.AddsAnyChange(history, row);
+                                }));
+      if (is_added) added_transactions.insert(row.transaction);
       co_return {};
     }));
     if (added_transactions.empty()) co_return {};
     co_return co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
       if (!added_transactions.contains(row.transaction)) co_return {};
-      co_return co_await CheckIsComplete(row);
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::optional<Status> status, co_await Read([&](RecordHistory& history) {
+                                  return std::optional(detector.CheckHasAllChanges(history, row));
+                                }));
+      co_return status.value_or(Status());
     });
-  }
-
-  Task<Status> CheckIsComplete(const CommittedInodes& row) {
-    std::set<std::string> paths;
-    for (auto next = row.inodes.begin(); next != row.inodes.end() && paths.size() < kMaxNamedPaths;) {
-      const auto end = std::ranges::next(next, kRecordsPerRead, row.inodes.end());
-      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> pairs,
-                                co_await ReadInodePairs({std::exchange(next, end), end}));
-      for (const InodePair& pair : pairs) {
-        if (paths.size() >= kMaxNamedPaths || !IsWithheld(pair, row.request_version)) continue;
-        const auto links = links_.find(pair.id);
-        const bool is_outside_in_source =
-            CountNames(pair.source) > (links != links_.end() ? links->second.source_count : 0);
-        ROWAN_CO_ASSIGN_OR_RETURN(const std::string path,
-                                  co_await ReadPath(is_outside_in_source ? recipe_.source : recipe_.base, pair.id));
-        paths.insert(path);
-      }
-    }
-    if (paths.empty()) co_return {};
-    co_return MakeError(ErrorCode::kNotPermitted,
-                        "the release would have only a part of transaction {}, which has also changed {:?}{}; pass "
-                        "--only for those paths too",
-                        row.transaction, fmt::join(paths, ", "),
-                        paths.size() < kMaxNamedPaths ? "" : " and possibly more");
   }
 
   Task<Status> CopyBaseOverrides() {
@@ -511,8 +428,8 @@ class CompositePlanner {
   const HistoryReader reader_;
   const CompositeRecipe recipe_;
   std::vector<UnfinishedFile> unfinished_files_;
-  std::map<InodeId, Links> links_;
-  std::map<InodeId, Change> changes_;
+  std::map<InodeId, LinkCounts> links_;
+  std::map<InodeId, ComposedChange> changes_;
   std::map<InodeId, Inode> parents_;  // The directories above the paths that the result adds or changes.
   Usage usage_;
   Overrides overrides_;

@@ -1,5 +1,6 @@
 #include "volume/branch/composite_snapshots.h"
 
+#include "volume/branch/commit_log.h"
 #include "volume/operations/snapshots.h"
 #include "volume/replica/replica_volume.h"
 
@@ -23,11 +24,8 @@ Result<Version> BeginComposite(LiveVolume& volume, const BeginCompositeCommand& 
   if (!snapshot) return MakeError(ErrorCode::kConflict, "snapshot {:?} has been deleted", command.name);
   if (history.IsComposite(snapshot->version)) return snapshot->version;
   if (!history.HasSnapshot(command.base)) return MakeStaleSnapshotError({volume.map.volume(), command.base});
-  if (volume.header.backup.IsMirror()) {
-    return MakeError(ErrorCode::kNotSupported,
-                     "a mirror does not know the transactions of its source; publish all of it");
-  }
   const Version base = history.GetLayer(command.base).snapshot;
+  ROWAN_RETURN_IF_ERROR(CheckCommitsAreLogged(volume.header, base));
   history.AddSnapshotReference(base);
   history.AddSnapshotReference(command.base);
   const Version source = std::exchange(snapshot->version, ++volume.header.version);

@@ -50,7 +50,8 @@ struct TransactionTable {
   // about the inodes that it unlinked (I14). `merge_intervals` leads from the end of each merge to its beginning.
   Version last_merge_version;
   std::map<Version, Version> merge_intervals;
-  Version first_logged_version;  // No row of the commit log (commit_log.h) is lower. Version() before the first.
+  Version first_logged_version;   // No row of the commit log (commit_log.h) is lower. Version() before the first.
+  Version last_mirrored_version;  // Of the last mirror round, whose transactions are not in that log.
 };
 
 }  // namespace rowan::volume

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -160,6 +161,10 @@ struct Usage {
   uint64_t used_bytes = 0;
   uint64_t quota_bytes = 0;
   uint64_t inode_count = 0;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // Only of a snapshot: VolumeHeader::files_with_estimated_allocation, for its clones. Feature version 5.
+  std::set<InodeId> estimated_files;
 
   bool operator==(const Usage&) const = default;
 };

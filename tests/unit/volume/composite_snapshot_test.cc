@@ -89,10 +89,57 @@ TEST_F(CompositeSnapshotTest, RenamesRemovalsCreationsAndPermissionsOfATransacti
   expect_split("/empty", [&](const TestTransaction& transaction) { Create("empty", S_IFDIR, transaction.root); });
 }
 
+TEST_F(CompositeSnapshotTest, TransactionIsNotSplitAfterItsFilesAndDirectoriesWereReplaced) {
+  const auto replace_file = [&](InodeId directory, const std::string& name) {
+    Create("temporary", S_IFREG, directory);
+    ASSERT_TRUE(Mutate(RenameEntry{directory, "temporary", directory, name}).ok());
+  };
+  RunTransaction([&](const TestTransaction& transaction) {
+    Rewrite(transaction.Map(wood_tile_));
+    Create("new", S_IFREG, transaction.Map(steel_));
+  });
+  replace_file(steel_, "new");
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"/steel/new\""));
+  EXPECT_THAT(Publish({"steel/new"}), HasSubstr("also changed \"/wood/tile\""));
+  for (const char* name : {"new", "tile"}) ASSERT_TRUE(Mutate(RemoveEntry{steel_, name}).ok());
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "steel", /*is_directory=*/true}).ok());
+  steel_ = Create("steel", S_IFDIR);
+  Create("new", S_IFREG, steel_);
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"/steel/new\""));
+  EXPECT_THAT(Publish({"steel/new"}), HasSubstr("also changed \"/wood/tile\""));
+  EXPECT_EQ(Publish({"wood", "steel"}), "");
+  replace_file(wood_, "tile");
+  replace_file(steel_, "new");
+  EXPECT_EQ(Publish({"wood"}), "") << "the release already has all of the transaction";
+
+  // The file that this one removes is in neither snapshot, but its name is.
+  RunTransaction([&](const TestTransaction& transaction) {
+    Create("added", S_IFREG, transaction.Map(wood_));
+    EXPECT_TRUE(Mutate(RemoveEntry{transaction.Map(steel_), "new"}).ok());
+  });
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"/steel/new\""));
+}
+
+TEST_F(CompositeSnapshotTest, RevertOfATransactionIsNotSplit) {
+  RunTransaction([&](const TestTransaction& transaction) {
+    Rewrite(transaction.Map(wood_tile_));
+    Rewrite(transaction.Map(steel_tile_));
+  });
+  release_ = CreateReleaseSnapshot("second");
+  ASSERT_TRUE(Apply(RevertVolumeCommand{kGroup, kVolume, "full", "backup"}).ok());
+  while (const auto revert = state->backups().FindState(kVolume)->revert) {
+    ASSERT_TRUE(Apply(AdvanceRevertCommand{kVolume, revert->phase}).ok());
+  }
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("reverted"));
+  release_ = CreateReleaseSnapshot("third");
+  EXPECT_EQ(Publish({"wood"}), "");
+}
+
 TEST_F(CompositeSnapshotTest, InodeThatIsAlsoOutsideThePathsDoesNotChange) {
   ASSERT_TRUE(Mutate(CreateLink{steel_tile_, wood_, "link"}).ok());
   EXPECT_EQ(Publish({"wood"}), "");
   EXPECT_EQ(GetView(release_).RunQuery(LookupQuery{wood_, "link"})->link_count, 2);
+  EXPECT_EQ(GetView(release_).RunQuery(LookupQuery{wood_, "link"})->content_version, release_);
   Rewrite(steel_tile_);
   EXPECT_THAT(Publish({"wood"}), HasSubstr("has hard links"));
   EXPECT_EQ(Publish({"wood", "steel/tile"}), "");
