@@ -7,6 +7,7 @@ machine. The cluster is below $TMPDIR, and $ROWAN_BINARY selects another build. 
 import argparse
 import contextlib
 import fcntl
+import functools
 import os
 import re
 import resource
@@ -218,11 +219,32 @@ def measure_lock_waiters(farm: Farm, stack: contextlib.ExitStack) -> None:
                   format_requests(farm.count_requests() - requests, size))
 
 
+def measure_pauses(farm: Farm, stack: contextlib.ExitStack) -> None:
+    """Each host writes five times per second, and all gateways are paused once for 0.3 s. It needs --gateways 2."""
+    print_header("Hosts", "Probes and lists per host", "Write p50 / p99 / max, ms")
+    for size in farm.arguments.sizes:
+        farm.add_hosts(size)
+        descriptors = [open_for_writing(host.path / f"frame-{index}", stack) for index, host in enumerate(farm.hosts)]
+        requests = farm.count_requests()
+        with contextlib.ExitStack() as writers:
+            latencies = [writers.enter_context(repeat_call(functools.partial(os.pwrite, descriptor, b"x", 0), 0.2))
+                         for descriptor in descriptors]
+            time.sleep(SETTLING_SECONDS)
+            for action in (farm.cluster.pause_node, farm.cluster.resume_node):
+                for name in farm.cluster.list_nodes("gateway"):
+                    action(name)
+                time.sleep(0.3)
+            time.sleep(farm.arguments.duration)
+        print_row(size, f"{(farm.count_requests() - requests)['ListServers'] / size:.1f}",
+                  format_latencies([seconds for host_latencies in latencies for seconds in host_latencies]))
+
+
 SCENARIOS: dict[str, Callable[[Farm, contextlib.ExitStack], None]] = {
     "appends": measure_appends,
     "paused-watchers": measure_paused_watchers,
     "open-files": measure_open_files,
     "lock-waiters": measure_lock_waiters,
+    "pauses": measure_pauses,
 }
 
 
