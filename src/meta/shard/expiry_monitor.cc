@@ -50,11 +50,21 @@ bool ExpiryMonitor::RecordActivity(VolumeId volume, SessionId session, Principal
   if (!shard_.state().queries().HasSession(volume, session, principal)) return true;
   SessionState& state = sessions_[volume][session];
   state.silence = {};
+  state.principal = principal;
   return !state.is_expiring;
 }
 
 void ExpiryMonitor::RecordMutations(std::span<const Mutation> mutations) {
-  for (const Mutation& mutation : mutations) RecordActivity(mutation.volume, mutation.session, mutation.principal);
+  for (const Mutation& mutation : mutations) {
+    if (const auto volume = sessions_.find(mutation.volume); volume != sessions_.end()) {
+      const auto found = volume->second.find(mutation.session);
+      if (found != volume->second.end() && found->second.principal == mutation.principal) {
+        found->second.silence = {};
+        continue;
+      }
+    }
+    RecordActivity(mutation.volume, mutation.session, mutation.principal);
+  }
 }
 
 FreeUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version current_version) {
@@ -140,7 +150,7 @@ Task<> ExpiryMonitor::ExpireAttachments(Duration tick) {
 // Renewals and mutations name the sessions. So the store is scanned only before an expiry, and now and then for the
 // sessions that have been silent from their start.
 Task<> ExpiryMonitor::ExpireVolumeSessions(VolumeId volume, Duration tick) {
-  std::map<SessionId, SessionState>& sessions = sessions_[volume];
+  auto& sessions = sessions_[volume];
   const auto [listing_age, is_first_tick] = listing_ages_.try_emplace(volume);
   bool needs_listing = is_first_tick || (listing_age->second += tick) >= options_.session_timeout / kListingsPerTimeout;
   for (auto& [id, session] : sessions) {
@@ -150,7 +160,7 @@ Task<> ExpiryMonitor::ExpireVolumeSessions(VolumeId volume, Duration tick) {
   if (!needs_listing) co_return;
   listing_age->second = {};
   const std::map<SessionId, Version> open_sessions = shard_.state().queries().ListSessions(volume);
-  std::erase_if(sessions, [&](const auto& entry) { return !open_sessions.contains(entry.first); });
+  absl::erase_if(sessions, [&](const auto& entry) { return !open_sessions.contains(entry.first); });
   ExpireSessions command{volume};
   for (const auto& [id, opened_version] : open_sessions) {
     SessionState& session = sessions.try_emplace(id, tick).first->second;

@@ -3,7 +3,10 @@
 // afresh. Silence is counted in ticks, so a leader that was paused does not blame others for it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,6 +35,7 @@ class ExpiryMonitor {
   struct SessionState {
     Duration silence{};
     bool is_expiring = false;
+    std::optional<PrincipalId> principal;  // Once it has been read from the session's record.
     Version as_of_version;
     std::vector<InodeId> held_inodes;
   };
@@ -47,7 +51,7 @@ class ExpiryMonitor {
   Shard& shard_;
   ShardOptions options_;
   std::map<Generation, Duration> attachment_silences_;
-  std::map<VolumeId, std::map<SessionId, SessionState>> sessions_;
+  std::map<VolumeId, absl::flat_hash_map<SessionId, SessionState>> sessions_;
   std::map<VolumeId, Duration> listing_ages_;                    // Since the sessions were last read from the store.
   std::map<VolumeId, std::pair<uint64_t, Duration>> hold_ages_;  // With the hold id.
   TaskGroup tasks_;
