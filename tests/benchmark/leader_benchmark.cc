@@ -17,6 +17,7 @@
 #include "rpc/schema/shard.h"
 #include "runtime/cross_loop.h"
 #include "runtime/posix_runtime.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
