@@ -31,3 +31,10 @@ same code for reads and scans. The threads share immutable segments, and one que
 - The source's destructor waits for a replica's batch in progress, because RocksDB's snapshots must end before the database.
 
 `ReplicasOnOtherThreadsSeeWholeAndFreshPublications` runs three readers against a writer with failing checkpoints. It passes under TSan.
+
+## Gain
+
+The change log alone could be compared only on an overloaded machine, where it vanished in the noise: 22.8 and 34.2 µs of the leader's
+loop per mutation before, 29.6 and 30.8 µs after. In a profile, `Put` then took 8% of that loop. Most of it was the insertion into
+the hash table, so updates now enter the table 16 at a time, after a prefetch. `Put` took 5.5% afterwards.
+[Query loops](query-loops.md#measured) has the gain on an idle machine, together with other changes.
