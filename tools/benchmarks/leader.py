@@ -92,7 +92,8 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
                 "shares_directory": name == "shared-directory", "holds_leases": arguments.leases})
             if arguments.snapshots:
                 cluster.run("snapshot", "create", "show", f"after-{name}-{time.monotonic_ns()}")
-    print(f"{get_term(cluster, shard) - initial_term} elections")
+    if election_count := get_term(cluster, shard) - initial_term:
+        print(f"{election_count} elections: the leader and the follower may have changed roles")
 
 
 def main() -> None:
@@ -115,7 +116,8 @@ def main() -> None:
         parser.error(f"unknown phases: {', '.join(sorted(unknown_phases))}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # Polling would count as work. The objects do not exist, so they cannot be recoded.
-    settings = {"cache_size": "8G", "polling": "false", "meta.recoding_age": "10h"}
+    # `max_workers` is the default of a meta server that has 16 cores to itself.
+    settings = {"cache_size": "8G", "polling": "false", "meta.recoding_age": "10h", "max_workers": "8"}
     settings.update(setting.split("=", 1) for setting in arguments.set)
     options = [f"--set={key}={value}" for key, value in settings.items()]
     with start_cluster("--stores", "3", "--gateways", "1", "--sites", "0", *options) as cluster:
