@@ -37,7 +37,8 @@ Task<Result<LogIndex>> SendStoreFiles(RpcClient& rpc_client, const RaftOptions& 
     do {
       const uint64_t length = std::min(file.size - offset, options.snapshot_chunk_bytes);
       ROWAN_CO_ASSIGN_OR_RETURN(Buffer data, co_await source->Read(file_index, offset, length));
-      for (; results.size() >= kMaxInFlightChunkCount; results.pop_front()) {
+      // The receiver can order the later chunks only once it has the first.
+      for (; results.size() >= (chunk.chunk_index == 1 ? 1 : kMaxInFlightChunkCount); results.pop_front()) {
         ROWAN_CO_RETURN_IF_ERROR(co_await results.front().Take());
       }
       chunk.file_part = {file.name, offset, std::move(data), offset + length == file.size};

@@ -109,6 +109,7 @@ class GroupRunner : public RaftGroup {
   Task<> WaitForAllVoters(LogIndex index);
   Task<> QueryObservers();
 
+  Task<> WaitForReadTurn();
   Task<Status> LoadRecords(std::vector<KeyValueRead> reads, LoadedRecords& records);
   Task<Status> FailOnLeadershipChange();
   bool IsDiskInUse();
@@ -185,6 +186,8 @@ class GroupRunner : public RaftGroup {
   LogIndex preloaded_index_;
   // Counts the reads that reader threads have been given. It bounds the work that their completion brings to the loop.
   Semaphore load_window_{4096};
+  Semaphore read_turn_mutex_{1};
+  size_t turn_read_count_ = 0;  // Of batches, since WaitForReadTurn last yielded.
   size_t pending_load_count_ = 0;
   Duration time_without_completed_load_{};
 

@@ -11,6 +11,8 @@ namespace {
 // Each attempt finds one more level of dependent records, or one more part of a scan. After the last, the reads block,
 // so that they end even if the cache is too small for them or the disk fails.
 constexpr int kMaxAttemptCount = 16;
+// The batches of many gateways would otherwise delay the ticks, and the leader would hand over as too slow.
+constexpr size_t kMaxReadsPerTurn = 1024;
 // A large load completes in batches, so that it neither looks like a stalled disk nor delays other loads.
 constexpr ptrdiff_t kMaxBatchReadCount = 256;
 // Preloading decodes each entry twice, which a shard whose records are all in memory should not pay for.
@@ -26,6 +28,10 @@ Task<Status> GroupRunner::RunBatchReads(size_t count, std::function<void(size_t 
   std::vector<size_t> missed_indexes;  // If it is empty, an attempt reads all indexes.
   LogIndex read_position;              // Of the last such attempt.
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (count > 1) {
+      if (turn_read_count_ >= kMaxReadsPerTurn || read_turn_mutex_.available() == 0) co_await WaitForReadTurn();
+      turn_read_count_ += missed_indexes.empty() ? count : missed_indexes.size();
+    }
     const std::vector<size_t> indexes = std::exchange(missed_indexes, {});
     if (indexes.empty()) read_position = state_->applied.index;
     std::vector<KeyValueRead> misses;
@@ -47,6 +53,13 @@ Task<Status> GroupRunner::RunBatchReads(size_t count, std::function<void(size_t 
   }
   for (size_t index = 0; index < count; ++index) read(index);
   co_return Status();
+}
+
+Task<> GroupRunner::WaitForReadTurn() {
+  const Semaphore::Permit permit = co_await read_turn_mutex_.Acquire();
+  if (turn_read_count_ < kMaxReadsPerTurn) co_return;
+  co_await host_.runtime.Yield();
+  turn_read_count_ = 0;
 }
 
 Task<Status> GroupRunner::RunOffLoop(std::function<Status()> work) {

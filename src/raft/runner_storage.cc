@@ -197,6 +197,8 @@ Task<Status> GroupRunner::WriteCheckpoint() {
 }
 
 Task<Status> GroupRunner::ReceiveSnapshotChunk(SnapshotChunkRequest chunk) {
+  co_await snapshot_receiver_.WaitForPredecessors(host_.runtime, chunk,
+                                                  host_.runtime.GetDeadline(host_.options.snapshot_chunk_timeout));
   if (!is_running()) co_return failure_;
   const Semaphore::Permit permit = co_await store_mutex_.Acquire();
   if (!is_running()) co_return failure_;

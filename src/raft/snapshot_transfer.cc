@@ -105,6 +105,12 @@ Task<Status> SnapshotSender::Send(const SnapshotTarget& target) {
   co_return Status();
 }
 
+Task<> SnapshotReceiver::WaitForPredecessors(Runtime& runtime, const SnapshotChunkRequest& chunk, TimePoint deadline) {
+  while (is_importing_ && chunk.transfer_id == transfer_id_ && chunk.chunk_index > next_chunk_index_) {
+    if (!co_await WaitUntil(runtime, advanced_, deadline)) break;
+  }
+}
+
 Task<Status> SnapshotReceiver::AddChunk(SnapshotChunkRequest chunk) {
   if (chunk.chunk_index == 0) {
     ROWAN_CO_RETURN_IF_ERROR(co_await Abort());
@@ -137,6 +143,7 @@ Task<Status> SnapshotReceiver::AddChunk(SnapshotChunkRequest chunk) {
     ROWAN_CO_RETURN_IF_ERROR(co_await AddFilePart(*std::move(chunk.file_part)));
   }
   ++next_chunk_index_;
+  advanced_.NotifyAll();
   co_return Status();
 }
 
@@ -160,6 +167,7 @@ Task<Result<StateStore>> SnapshotReceiver::CompleteStore(LogBase checkpoint) {
 }
 
 Task<Status> SnapshotReceiver::Abort() {
+  advanced_.NotifyAll();
   file_.reset();
   if (std::exchange(is_importing_, false)) co_return co_await directory_.AbortImport();
   if (!store_) co_return Status();

@@ -74,11 +74,13 @@ class SnapshotSender {
   Status store_status_;
 };
 
-// Calls must not overlap.
+// Calls must not overlap, except those of WaitForPredecessors.
 class SnapshotReceiver {
  public:
   explicit SnapshotReceiver(StoreDirectory& directory) : directory_(directory) {}
 
+  // Parts of files are sent without waiting for responses, and a short one can overtake a long one.
+  Task<> WaitForPredecessors(Runtime& runtime, const SnapshotChunkRequest& chunk, TimePoint deadline);
   Task<Status> AddChunk(SnapshotChunkRequest chunk);
   // After the last chunk: the checkpoint of the received records.
   Result<LogBase> GetCheckpoint() const { return DecodeCheckpoint(checkpoint_record_); }
@@ -98,6 +100,7 @@ class SnapshotReceiver {
   uint64_t transfer_id_ = 0;
   uint64_t next_chunk_index_ = 0;
   std::string checkpoint_record_;
+  WaitQueue advanced_;
 };
 
 }  // namespace rowan

@@ -37,6 +37,24 @@ TEST_F(BatchReadsTest, LoadsEachRecordOnceAndRepeatsOnlyTheReadsThatMissed) {
   EXPECT_EQ(group_.SumMetric("raft_background_reads_total") - load_count, std::ranges::count(call_counts, 2));
 }
 
+TEST_F(BatchReadsTest, ManyBatchesLetTheLoopHandleEvents) {
+  constexpr size_t kBatchCount = 100;
+  constexpr size_t kBatchSize = 128;
+  Runtime& runtime = group_.GetHost(0).runtime();
+  size_t read_count = 0;
+  size_t read_count_at_next_turn = 0;
+  std::optional<Timer> timer;
+  const auto read = [&](size_t /*index*/) {
+    if (read_count++ == 0) timer.emplace(runtime, runtime.Now(), [&] { read_count_at_next_turn = read_count; });
+  };
+  std::vector<Task<Status>> batches;
+  while (batches.size() < kBatchCount) batches.push_back(group_.GetGroup(0)->RunBatchReads(kBatchSize, read));
+  group_.simulator().Run(RunAll(std::move(batches)));
+  group_.simulator().RunFor(1s);
+  EXPECT_EQ(read_count, kBatchCount * kBatchSize);
+  EXPECT_LT(read_count_at_next_turn, read_count / 4);
+}
+
 // Leases are granted on the results.
 TEST_F(BatchReadsTest, AllReadsEndAtThePresentState) {
   group_.GetHost(0).SetDiskLatency(100ms);
