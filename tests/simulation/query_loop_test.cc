@@ -73,8 +73,8 @@ class QueryLoopTest : public ScenarioTest {
   uint64_t acknowledged_write_id_ = 1;
 };
 
-// Without a quiet period, only the ticket keeps an answer from being leased after a change that it lacks.
-TEST_F(QueryLoopTest, NoLeaseCoversAnAnswerThatAChangeHasOvertaken) {
+// Without a quiet period, a lease is granted and revoked between most writes.
+TEST_F(QueryLoopTest, ReadsUnderLeasesStayFreshDuringWrites) {
   StartShard({.min_count = 3, .max_count = 3, .crowded_link_count = 1},
              {.quiet_period = Duration::zero(), .first_quiet_period = Duration::zero()});
   ReadAndWrite(10s);
