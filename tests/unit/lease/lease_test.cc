@@ -33,8 +33,8 @@ class LeaseTest : public testing::Test {
 
   void Renew() { ASSERT_TRUE(simulator_.Run(client_.Renew()).ok()); }
 
-  LeaseTicket AcquireLease(LeaseKey key) {
-    const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {key}));
+  LeaseTicket AcquireLease(LeaseKey key, VolumeId volume = {}) {
+    const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {key}, volume));
     return client_.Accept(relay_.DelegateLease({client_.id(), true, true}, relay_ticket)).value_or(LeaseTicket{});
   }
 
@@ -213,6 +213,70 @@ TEST_F(LeaseTest, GrantThatARevocationOvertookIsRefused) {
   const std::optional<LeaseGrant> grant = authority_->Grant(relay_.id(), {kKey});
   MeasureChangeDelay(kKey);
   EXPECT_FALSE(relay_.Holds(relay_.Accept(grant)));
+}
+
+TEST_F(LeaseTest, GrantThatTheRevocationOfAnotherKeyOvertookIsAccepted) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kOtherKey)));
+  const std::optional<LeaseGrant> grant = authority_->Grant(relay_.id(), {kKey});
+  MeasureChangeDelay(kOtherKey);
+  EXPECT_TRUE(relay_.Holds(relay_.Accept(grant)));
+}
+
+TEST_F(LeaseTest, ChangeOfAVolumeEndsItsLeasesAlone) {
+  constexpr VolumeId kVolume{1};
+  constexpr VolumeId kOtherVolume{2};
+  std::vector<LeaseTicket> tickets;
+  // More than one step revokes.
+  for (uint64_t index = 0; index < 5000; ++index) tickets.push_back(AcquireLease(LeaseKey(101 + 2 * index), kVolume));
+  ASSERT_TRUE(client_.Holds(tickets.back()));
+  const LeaseTicket other_ticket = AcquireLease(kOtherKey, kOtherVolume);
+  std::optional<Status> result;
+  TaskGroup change;
+  change.Spawn(internal::StoreResult(authority_->RunVolumeChange(kVolume, Apply(1h, {})), result));
+  simulator_.RunFor(2 * kQuietPeriod);
+  EXPECT_TRUE(std::ranges::none_of(tickets, [&](const LeaseTicket& ticket) { return client_.Holds(ticket); }));
+  EXPECT_TRUE(client_.Holds(other_ticket));
+  EXPECT_FALSE(authority_->Grant(relay_.id(), {kKey}, kVolume));
+  EXPECT_FALSE(authority_->GrantAfterChange(relay_.id(), {kKey}, kVolume));
+  EXPECT_TRUE(client_.Holds(AcquireLease(kKey, kOtherVolume)));
+}
+
+// A rename moves the inode of kKey to a name that a later commit, which has been appended meanwhile, unlinks.
+TEST_F(LeaseTest, WriterGetsNoLeaseOnAnInodeThatHasMovedToTheNameOfAnUnappliedCommit) {
+  constexpr LeaseKey kNameKey{15};
+  const TimePoint rename_time = runtime_.Now() + 10ms;
+  const auto list_rename_keys = [&] { return std::vector{kNameKey, kKey}; };
+  const auto list_unlink_keys = [&] { return std::vector{kNameKey, runtime_.Now() < rename_time ? kOtherKey : kKey}; };
+  std::optional<Status> result;
+  TaskGroup commits;
+  commits.Spawn(internal::StoreResult(
+      authority_->RunCommit(list_rename_keys, {list_rename_keys(), {kNameKey}}, Apply(10ms, {})), result));
+  commits.Spawn(internal::StoreResult(
+      authority_->RunCommit(list_unlink_keys, {list_unlink_keys(), {kNameKey}}, Apply(1h, {})), result));
+  simulator_.RunFor(20ms);
+  ASSERT_EQ(commits.size(), 1);
+  EXPECT_FALSE(GrantToWriter(kKey));
+}
+
+TEST_F(LeaseTest, WriterGetsALeaseBesideManyUnappliedCommitsOfOtherKeys) {
+  std::optional<Status> result;
+  TaskGroup changes;
+  for (size_t count = 0; count < 480; ++count) changes.Spawn(internal::StoreResult(ChangeKey(kOtherKey, 1h), result));
+  simulator_.RunFor(1ms);
+  EXPECT_TRUE(Accepts(GrantToWriter(kKey)));
+}
+
+TEST_F(LeaseTest, FewQuietKeysAreRefusedBesideHalfAMillionChangedKeysPerSecond) {
+  for (size_t step = 0; step < 100; ++step) {
+    std::vector<LeaseKey> keys(5000);
+    for (LeaseKey& key : keys) key = LeaseKey(runtime_.GetRandom() | 1);
+    ASSERT_TRUE(simulator_.Run(authority_->RunChange([&] { return keys; }, Apply(10ms, {}))).ok());
+  }
+  size_t refusal_count = 0;
+  for (size_t count = 0; count < 1000; ++count) {
+    refusal_count += !authority_->Grant(relay_.id(), {LeaseKey(runtime_.GetRandom() | 1)});
+  }
+  EXPECT_LT(refusal_count, 30);
 }
 
 TEST_F(LeaseTest, WriterKeepsItsLeaseWithoutRevocations) {
