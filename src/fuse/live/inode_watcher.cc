@@ -28,6 +28,8 @@ constexpr size_t kMaxPolledInodeCount = 32;
 // For this long, a recovery tries one inode at growing delays. Then it polls kMaxPolledInodeCount in each sweep.
 constexpr Duration kFastRecoveryDuration = 2s;
 constexpr Duration kMaxRecoveryDelay = 100ms;
+// Longer than a query takes to leave a silent gateway, so that the next one does not wait for that gateway too.
+constexpr Duration kRecoveryStepTimeout = 1s;
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
@@ -436,15 +438,16 @@ void InodeWatcher::StartRecovery() {
 }
 
 Task<> InodeWatcher::RunRecovery() {
-  while (needs_recovery_pass_ || uncovered_inodes_.size() > kMaxPolledInodeCount) {
+  while (needs_recovery_pass_ || !uncovered_inodes_.empty()) {
     needs_recovery_pass_ = false;
-    ++started_pass_count_;
     const Duration age = runtime_.Now() - recovery_start_time_;
     const bool is_fast = age < kFastRecoveryDuration;
+    if (!is_fast && uncovered_inodes_.size() <= kMaxPolledInodeCount) co_return;
+    ++started_pass_count_;
     if (co_await RefreshUncoveredInodes(is_fast ? 1 : kMaxPolledInodeCount)) co_await RefreshUncoveredInodes(SIZE_MAX);
     finished_pass_count_ = started_pass_count_;
     recovery_changed_.NotifyAll();
-    if (needs_recovery_pass_ || uncovered_inodes_.size() <= kMaxPolledInodeCount) continue;
+    if (needs_recovery_pass_ || uncovered_inodes_.empty()) continue;
     const Duration delay = is_fast ? std::clamp(age, kMinRetryDelay, kMaxRecoveryDelay) : kSweepInterval;
     co_await WaitUntil(runtime_, recovery_changed_, runtime_.Now() + delay);
   }
@@ -467,7 +470,7 @@ Task<bool> InodeWatcher::RefreshUncoveredInodes(size_t max_count) {
     RequestRefresh(inode);
     requests.emplace_back(inode, inode->request_count);
   }
-  const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
+  const TimePoint deadline = runtime_.Now() + kRecoveryStepTimeout;
   for (const auto& [inode, request_count] : requests) {
     while (inode->satisfied_request_count < request_count && !inode->handles.empty() && !needs_recovery_pass_ &&
            co_await WaitUntil(runtime_, inode->changed, deadline)) {
