@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,8 @@ from cut_support import CONTENT, OVERLAPPING_WRITER, run_writer
 from harness import wait_until
 from harness.network import Network
 from mount_support import expect_errno
-from upgrade_support import SMALL_CLUSTER, iterate_upgrade_phases, mount_with_each_release, run_task
+from upgrade_support import (NEW_RELEASE, SMALL_CLUSTER, iterate_upgrade_phases, mount_with_each_release, restart_node,
+                             run_task)
 
 NODE_HOSTS = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 0, "store-1": 1, "store-2": 2, "gateway-0": 3}
 CLIENT_HOST = 4
@@ -97,6 +99,35 @@ def test_locks_exclude_hosts_of_both_releases(old_cluster, old_release):
                 fcntl.flock(holder, fcntl.LOCK_EX)
                 with expect_errno(errno.EAGAIN):
                     fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                with ThreadPoolExecutor(1) as executor:
+                    wait = executor.submit(fcntl.flock, other, fcntl.LOCK_EX)
+                    with pytest.raises(TimeoutError):
+                        wait.result(timeout=0.5)
+                    fcntl.flock(holder, fcntl.LOCK_UN)
+                    wait.result()
+
+
+@pytest.mark.parametrize("first_role", ["meta", "gateway"])
+def test_writes_reach_the_mappings_of_both_releases(old_cluster, old_release, first_role):
+    mounts = [*mount_with_each_release(old_cluster, old_release, "assets"),
+              *mount_with_each_release(old_cluster, old_release, "assets")]
+
+    def check_writes(name):
+        (mounts[0] / name).write_bytes(b"0")
+        with contextlib.ExitStack() as stack:
+            files = [stack.enter_context((mount / name).open("r+b", buffering=0)) for mount in mounts]
+            mappings = [stack.enter_context(mmap.mmap(file.fileno(), 1, mmap.MAP_PRIVATE, mmap.PROT_READ))
+                        for file in files]
+            for value, file in enumerate(2 * files):
+                os.pwrite(file.fileno(), bytes([value]), 0)
+                assert [mapping[0] for mapping in mappings] == len(mappings) * [value]
+
+    for name in old_cluster.list_nodes(first_role):
+        restart_node(old_cluster, name, NEW_RELEASE)
+    check_writes("mixed-servers")
+    for phase in iterate_upgrade_phases(old_cluster):
+        if phase == "confirmed":
+            check_writes(phase)
 
 
 @pytest.mark.parametrize("options", [(), ("--write-back",)], ids=["default", "write-back"])
