@@ -41,7 +41,9 @@ Task<Result<MutationResult>> WritePipeline::Apply(const PeerIdentity& peer, Muta
   ROWAN_CO_RETURN_IF_ERROR(result);
   if (is_nearly_full) result->allowance = WriteAllowance{.limit_bytes = 0};
   for (auto& [query, response] : result->leased_answers) {
-    response.lease = leases_.DelegateLease(request.claim, leases_.Accept(response.lease));
+    const auto* watch = std::get_if<WatchInodeQuery>(&query);
+    const SessionId session = watch != nullptr ? watch->session : SessionId();
+    response.lease = leases_.DelegateLease(request.claim, leases_.Accept(response.lease), session);
   }
   ++(packed.reservation ? counters_.write_count : counters_.metadata_mutation_count);
   counters_.written_bytes += packed.payload.range.length;

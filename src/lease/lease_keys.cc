@@ -153,6 +153,10 @@ std::vector<Query> ListFollowUpQueries(const Mutation& mutation, const MutationR
     const bool is_directory = S_ISDIR(create->mode);
     if (is_directory || create->is_open_for_writing) queries.emplace_back(GetAttributesQuery{result.attributes->inode});
     if (is_directory || accepts_partial_files) queries.emplace_back(MakePathLookup(create->directory, create->name));
+    if (const std::optional<bool> includes_content = mutation.watch_includes_content) {
+      queries.emplace_back(
+          WatchInodeQuery{result.attributes->inode, mutation.session, *includes_content, /*is_shared=*/true});
+    }
   }
   if (const auto* rename = std::get_if<RenameEntry>(&operation); rename != nullptr && accepts_partial_files) {
     queries.emplace_back(MakePathLookup(rename->target_directory, rename->target_name));

@@ -171,6 +171,17 @@ auto SimulatedKernel::OpenUnchecked(Thread& thread, uint64_t node, uint32_t flag
   return SendOpen(thread, node, flags);
 }
 
+auto SimulatedKernel::Create(Thread& thread, std::string name, uint32_t flags) -> Task<Result<File>> {
+  thread.call = {CallKind::kOpen};
+  const fuse_create_in arguments{.flags = flags | O_CREAT | O_EXCL, .mode = S_IFREG | ACCESSPERMS};
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply, co_await SendRequest(thread, FUSE_CREATE, FUSE_ROOT_ID,
+                                                                          EncodeStruct(arguments) + name + '\0'));
+  const auto entry = DecodeTrailingStruct<fuse_entry_out>(reply.substr(0, reply.size() - sizeof(fuse_open_out)));
+  inodes_[entry.nodeid] = {entry.attr, ++attribute_version_};
+  entries_[name] = entry.nodeid;
+  co_return File{entry.nodeid, DecodeTrailingStruct<fuse_open_out>(reply).fh, flags};
+}
+
 Task<Status> SimulatedKernel::Close(Thread& thread, File file) {
   thread.call = {};
   const auto flush = co_await SendRequest(thread, FUSE_FLUSH, file.node, EncodeStruct(fuse_flush_in{file.handle}));

@@ -34,6 +34,8 @@ class SimulatedKernel final : public FuseConnection {
   Task<Result<File>> Open(Thread& thread, std::string name, uint32_t flags = O_RDONLY);
   // As fanotify does, without a lookup or a check.
   Task<Result<File>> OpenUnchecked(Thread& thread, uint64_t node, uint32_t flags = O_RDONLY);
+  // With O_CREAT and O_EXCL, without a lookup or a check.
+  Task<Result<File>> Create(Thread& thread, std::string name, uint32_t flags);
   Task<Status> Close(Thread& thread, File file);
   // A blocking `flock`. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
   Task<Status> SetFlock(Thread& thread, File file, int type);

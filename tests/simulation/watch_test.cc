@@ -112,6 +112,27 @@ TEST_F(WatchTest, WatchesEndAfterTheCloseAndAWriterThatRemainsGetsNoNotices) {
   EXPECT_EQ(reader.kernel.GetCachedSize(file.value()), size + 1);
 }
 
+TEST_F(WatchTest, CreationBringsTheWatchOfItsHandle) {
+  for (const bool uses_write_back : {false, true}) {
+    Mount& mount = AddMount("gateway-1", uses_write_back);
+    const auto create_file = [&](std::string_view name, uint32_t flags) {
+      return *Run(mount.kernel.Create(mount.thread, fmt::format("{}-{}", name, uses_write_back), flags));
+    };
+    // The first starts the renewals, and the second brings the lease on the directory.
+    for (const std::string_view name : {"first", "second"}) {
+      create_file(name, O_RDWR);
+      cluster_->RunFor(1s);
+    }
+    const uint64_t query_count = CountRequests("Query");
+    create_file("frame", O_WRONLY);
+    const uint64_t node = create_file("cache", O_RDWR).node;
+    cluster_->RunFor(500ms);
+    EXPECT_EQ(CountRequests("Query"), query_count) << "uses_write_back is " << uses_write_back;
+    const uint64_t size = GrowFile(InodeId(node));
+    EXPECT_EQ(mount.kernel.GetCachedSize(node), size);
+  }
+}
+
 TEST_F(WatchTest, RefusedWriteLeaseAddsNoRoundToEachWrite) {
   constexpr size_t kWriteCount = 20;
   CreateFile("log");

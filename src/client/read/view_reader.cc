@@ -1,7 +1,10 @@
 #include "client/read/view_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
+
+#include <map>
 
 #include "client/read/directory_prefetcher.h"
 #include "client/read/name_lease_policy.h"
@@ -113,6 +116,7 @@ struct ViewReader::LeasedState {
   ReadCache blocks;
   DirectoryPrefetcher directories;
   NameLeasePolicy name_leases;
+  std::map<uint64_t, bool> opening_creations;  // `uses_content` of RunOpeningCreation, by current_task_context.
   uint64_t& hit_count;
 };
 
@@ -202,6 +206,13 @@ Task<> ViewReader::PrefetchFile(InodeId inode) {
   std::ignore = co_await leased_->blocks.Read(file->first, file->second, {0, file->first.size});
 }
 
+Task<Result<Attributes>> ViewReader::RunOpeningCreation(bool uses_content, Task<Result<Attributes>> creation) {
+  const uint64_t context = current_task_context;
+  leased_->opening_creations[context] = uses_content;
+  const absl::Cleanup finish = [&] { leased_->opening_creations.erase(context); };
+  co_return co_await creation;
+}
+
 void ViewReader::PrepareMutation(MutateRequest& request) {
   if (!leased_) return;
   request.claim = leased_->leases.BeginRead();
@@ -212,6 +223,12 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   mutation.accepts_partial_files = mutation.requests_leases;
   mutation.requests_name_lease =
       mutation.requests_leases && leased_->name_leases.ShouldRequestLease(mutation.operation);
+  // The leases that come with the result cover a write-only handle, but a file with a write lease gets none.
+  if (const auto creation = leased_->opening_creations.find(current_task_context);
+      creation != leased_->opening_creations.end() && (creation->second || mutation.requests_write_lease) &&
+      std::holds_alternative<CreateInode>(mutation.operation) && pool_.feature_version() >= kFeatureVersion5) {
+    mutation.watch_includes_content = creation->second;
+  }
   // A wrong guess only leaves the true child's keys to be revoked.
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
     const AnswerCache::Entry* entry = leased_->answers.Find(volume, MakePathLookup(lookup.directory, lookup.name));

@@ -101,6 +101,9 @@ class ViewReader {
   // Makes changes of directory entries and attributes bring new leases on what they change. It pays for a host that
   // reads the attributes before each change, as a mount does.
   void EnableWriterLeases() { requests_writer_leases_ = true; }
+  // Runs `creation`, which has its own current_task_context and opens the file that it creates. Its result brings the
+  // watch that the open would need, which with `uses_content` includes the content.
+  Task<Result<Attributes>> RunOpeningCreation(bool uses_content, Task<Result<Attributes>> creation);
   // Adds to `request` the leases that it would have to revoke from this host, and stops using them.
   void PrepareMutation(MutateRequest& request);
   // Updates the caches from the result of this host's own mutation.

@@ -164,7 +164,8 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
   creation.is_open_for_writing = IsWritable(file.flags);
   creation.is_anonymous = name == kTemporaryFileName;
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
-    const Result<Attributes> created = co_await MutateInode(request, creation);
+    const Result<Attributes> created = co_await client_.reader().RunOpeningCreation(
+        InodeWatcher::Usage::FromOpenFlags(file.flags).is_readable, MutateInode(request, creation));
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
       if (creation.is_open_for_writing) handle.file().RecordCreation(fuse_req_ctx(request)->pid);

@@ -100,8 +100,12 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
       ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
       VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
       if (!shard.CheckStorage().ok()) return;
-      const LeaseKeys keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
-      answer.lease = leases.GrantAfterChange(holder, keys, mutation.volume);
+      if (const auto* watch = std::get_if<WatchInodeQuery>(&query.query)) {
+        if (answer.answer.ok()) answer.lease = leases.GrantWatch(holder, mutation.volume, *watch);
+      } else {
+        const LeaseKeys keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
+        answer.lease = leases.GrantAfterChange(holder, keys, mutation.volume);
+      }
       if (answer.lease) result->leased_answers.push_back({std::move(query.query), std::move(answer)});
     }
   }
