@@ -9,13 +9,18 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [32-bit-programs](32-bit-programs.md): 32-bit programs
 - [admission](admission.md): Admission that follows the queueing delay
 - [audit-trail](audit-trail.md): The audit trail
+- [background-steps](background-steps.md): Background work in small steps
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): The benchmarks and their parameters
-- [branches](branches.md): Branches: one mechanism for transactions, clones and partial releases
+- [branches](branches.md): Branches: the private copy of a transaction
 - [bulk-lanes](bulk-lanes.md): Short calls beside bulk data
+- [busy-direct-path](busy-direct-path.md): The direct path on a busy farm
 - [busy-hosts](busy-hosts.md): Latency mechanisms on a busy host
 - [cache-groups](cache-groups.md): Cache groups
 - [catalog](catalog.md): The catalog: heartbeats, topology and placement
+- [catch-up](catch-up.md): A follower that is far behind
+- [change-log](change-log.md): The overlay as a change log
+- [clones](clones.md): Clones: a volume whose history begins in another
 - [cluster-simulation](cluster-simulation.md): Whole clusters in the simulator
 - [cold-hosts](cold-hosts.md): Cold hosts
 - [create-queue](create-queue.md): Why a create waited in a busy cluster
@@ -25,11 +30,13 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [destructive-commands](destructive-commands.md): Destructive commands without a terminal
 - [direct-path](direct-path.md): Bulk data between hosts and stores
 - [direct-writes](direct-writes.md): What limits writes: the disk's segments, and compaction
+- [disk-priority](disk-priority.md): Who gets a store's disk
 - [disk-rollback](disk-rollback.md): Members that return with an empty or an old disk (I15)
 - [encoding](encoding.md): Encoding of messages and records
 - [erasure-coding](erasure-coding.md): Erasure coding on the write path
 - [error-codes](error-codes.md): Errors that a caller must tell apart
 - [failover](failover.md): Failover, and what real processes showed
+- [farm-wave](farm-wave.md): The wave at full size: where its time goes
 - [floors](floors.md): A floor that cannot be saved
 - [formats](formats.md): Formats that can change while the farm runs
 - [fuse](fuse.md): FUSE mounts and the NBD server
@@ -38,10 +45,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [host-cache](host-cache.md): The host's disk cache
 - [identity](identity.md): Who is at the other end of a connection
 - [inferences](inferences.md): What a mount may infer (I19)
+- [job-traces](job-traces.md): Replaying what a job has read
 - [kernel-cache](kernel-cache.md): The kernel's cache of a live mount
+- [large-differences](large-differences.md): Large differences between releases
 - [leases](leases.md): Cache coherence: validation, and leases whose term only the client measures
+- [live-task-costs](live-task-costs.md): What a render task costs the live side
 - [local-cluster](local-cluster.md): Starting and stopping a local cluster
 - [lock-calls](lock-calls.md): Locks that outlast their call
+- [maintenance](maintenance.md): Planned stops
 - [many-stores](many-stores.md): The direct path with 240 stores
 - [mapping-write-back](mapping-write-back.md): Write-back of shared mappings
 - [message-costs](message-costs.md): Messages and wake-ups under the peak load
@@ -52,6 +63,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [mount-roots](mount-roots.md): Several roots in one mount
 - [mount-supervisor](mount-supervisor.md): A mount that outlives its process
 - [mount-threads](mount-threads.md): Threads for mounts, and the cost of `current`
+- [move-resumption](move-resumption.md): A move continues under a new leader
 - [nbd-threads](nbd-threads.md): Threads for an NBD export's small requests
 - [object-log](object-log.md): The object log
 - [old-disks](old-disks.md): Old disks: stores as witnesses (I15)
@@ -62,10 +74,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [page-cache](page-cache.md): The kernel's pages of live files
 - [page-faults](page-faults.md): Fresh memory on the write path
 - [partial-failures](partial-failures.md): Partial failures, and a health check that is true
+- [partial-releases](partial-releases.md): Partial releases and candidates
 - [permissions](permissions.md): Permission checks in shared directories
+- [pinned-namespaces](pinned-namespaces.md): A mount namespace for every pinned job
 - [placement](placement.md): Replication and placement changes
 - [polling](polling.md): Polling before a loop sleeps
 - [posix](posix.md): POSIX behavior across hosts
+- [probe-storms](probe-storms.md): Probes that grew with the farm
+- [query-loops](query-loops.md): Query loops
 - [quota-allowances](quota-allowances.md): Quotas under write-back, and per user
 - [raft](raft.md): Raft: core, log and snapshots
 - [rate-limits](rate-limits.md): Rate limits, and who causes the load
@@ -101,6 +117,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [transaction-views](transaction-views.md): Transactions in a mount
 - [transfer-threads](transfer-threads.md): Threads for a client's bulk data
 - [transfer](transfer.md): Import, export and fsck
+- [uncached-queries](uncached-queries.md): Queries that miss the record cache
 - [unfinished-files](unfinished-files.md): Keeping half-written files out of releases
 - [volume-map](volume-map.md): The volume map
 - [volume-move](volume-move.md): Moving a volume between shards
@@ -110,6 +127,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [write-leases](write-leases.md): Write leases
 - [write-path](write-path.md): The write path: who stamps the generation, and when a failure is definite
 - [writer-leases](writer-leases.md): Leases that survive their holder's changes
+- [xattr-caching](xattr-caching.md): Xattrs without a round trip per file
 
 ## Bugs: access
 
@@ -231,7 +249,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator9-2-promotion-revokes-a-live-pattern](bugs/mirrors/operator9-2-promotion-revokes-a-live-pattern.md): operator9-2: a promotion revoked the pattern grant of a volume in use
 - [operator9-4-replaced-placeholder-is-reported](bugs/mirrors/operator9-4-replaced-placeholder-is-reported.md): operator9-4: `fsck` and `status` reported a lost range that had been overwritten
 - [release-25-mirror-fails-during-publish](bugs/mirrors/release-25-mirror-fails-during-publish.md): `rowan mirror` failed while the mirror was being published
-- [restored-source](bugs/mirrors/restored-source.md): restored-source: settings from before a restore of the source count as the newest
+- [restored-source](bugs/mirrors/restored-source.md): restored-source: settings from before a restore of the source counted as the newest
 - [space8-1-old-settings-seem-newest](bugs/mirrors/space8-1-old-settings-seem-newest.md): space8-1: an interrupted update made a mirror's old settings the newest
 - [space8-2-mirror-of-another-cluster](bugs/mirrors/space8-2-mirror-of-another-cluster.md): space8-2: a mirror of another cluster contradicted a grant
 - [space8-3-lost-ranges-not-listed](bugs/mirrors/space8-3-lost-ranges-not-listed.md): A mirror did not list its files with lost ranges
@@ -303,6 +321,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [client7-4-snapshot-read-into-mapping](bugs/page-cache/client7-4-snapshot-read-into-mapping.md): An `O_DIRECT` read of a snapshot into a shared mapping deadlocked the mount
 - [client9-1-reads-through-overlayfs](bugs/page-cache/client9-1-reads-through-overlayfs.md): A read through overlayfs got EINTR, or lost its bytes in a mapping
 - [client9-4-mmap-blocks-all-workers](bugs/page-cache/client9-4-mmap-blocks-all-workers.md): client9-4 to client9-6: one process's `mmap` blocked all workers of a mount
+- [cpu-time-inference](bugs/page-cache/cpu-time-inference.md): cpu-time-inference: a thread can seem to have run although it has not (open)
 - [history4-2-paused-gateway-stale-mapping](bugs/page-cache/history4-2-paused-gateway-stale-mapping.md): A paused gateway left a running host's mapping stale
 - [history4-3-mapped-store-regrows-file](bugs/page-cache/history4-3-mapped-store-regrows-file.md): An earlier mapped store regrew a file that another host had truncated
 - [history4-4-mapping-older-than-read](bugs/page-cache/history4-4-mapping-older-than-read.md): A mapping was older than the same thread's preceding read
@@ -350,7 +369,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [sizes-3-write-reply-undoes-truncation](bugs/page-cache/sizes-3-write-reply-undoes-truncation.md): The reply to a write undid the kernel's update for a later truncation
 - [slow-growth-search](bugs/page-cache/slow-growth-search.md): slow-growth-search: the growth of a spliced file searches all processes (open)
 - [stress-12-many-stale-mappings](bugs/page-cache/stress-12-many-stale-mappings.md): Thousands of mappings were stale for seconds
-- [truncation-zeros](bugs/page-cache/truncation-zeros.md): truncation-zeros: `sendfile` copies zeros from a file that this host truncates and rewrites (open)
+- [truncation-zeros](bugs/page-cache/truncation-zeros.md): truncation-zeros: `sendfile` copied zeros from a file that this host truncates and rewrites
 
 ## Bugs: releases
 
@@ -404,7 +423,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [core7-3-repair-after-successive-failures](bugs/servers/core7-3-repair-after-successive-failures.md): core7-3: repair after two successive failures took the space for writes
 - [core7-4-move-to-lost-cell](bugs/servers/core7-4-move-to-lost-cell.md): core7-4: a move to a lost cell blocked a healthy volume
 - [core9-1-two-followers-delete-their-maps](bugs/servers/core9-1-two-followers-delete-their-maps.md): core9-1: two followers delete their maps, and the loss of the leader then loses the shard
-- [corrupt-witness](bugs/servers/corrupt-witness.md): corrupt-witness: a damaged witness record counts as an old one (open)
+- [corrupt-witness](bugs/servers/corrupt-witness.md): corrupt-witness: a damaged witness record counted as an old one
 - [duplicate-request-after-move](bugs/servers/duplicate-request-after-move.md): A duplicate of a command applied again after a move
 - [fence5-2-name-in-lost-cell](bugs/servers/fence5-2-name-in-lost-cell.md): A lost cell blocked the names of its volumes
 - [fsck-move](bugs/servers/fsck-move.md): fsck-move: `fsck` failed during a `volume move`
@@ -433,7 +452,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [meta-B-raft-snapshot-lacks-records](bugs/servers/meta-B-raft-snapshot-lacks-records.md): meta-B: a Raft snapshot lacks records
 - [meta10-1-new-disk-not-counted](bugs/servers/meta10-1-new-disk-not-counted.md): meta10-1: a shard stayed down after the loss of one meta disk
 - [meta10-3-damaged-replica-replaces-whole-map](bugs/servers/meta10-3-damaged-replica-replaces-whole-map.md): meta10-3: a damaged replica replaces the last whole map
-- [move-restart](bugs/servers/move-restart.md): move-restart: a move copies everything again under each new leader (open)
+- [move-restart](bugs/servers/move-restart.md): move-restart: a move copied everything again under each new leader (fixed)
 - [operator-1-remove-destroys-quorum](bugs/servers/operator-1-remove-destroys-quorum.md): `node remove` destroyed a shard's quorum
 - [operator-2-drain-returns-for-voter](bugs/servers/operator-2-drain-returns-for-voter.md): `node drain` returned for a meta server that still voted
 - [operator-3-hosts-miss-replacement](bugs/servers/operator-3-hosts-miss-replacement.md): Hosts never found the replacement of their only gateway or site
