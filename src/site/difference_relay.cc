@@ -25,8 +25,9 @@ Task<Result<DifferencePage>> DifferenceRelay::ReadPage(const ReadDifferenceReque
 
 Task<Result<DifferencePage>> DifferenceRelay::FetchPage(ReadDifferenceRequest request) {
   const auto peer = peers_.find(request.volume);
-  if (peer == peers_.end())
+  if (peer == peers_.end()) {
     co_return co_await context_.cluster.GetGroupClient(request.group).Call(request, kShardTimeout);
+  }
   const Address address = peer->second;
   co_return co_await context_.rpc_client.Call(address, RelayDifferenceRequest{std::move(request)}, kPeerTimeout,
                                               SiteOptions::kPeerSilenceTimeout);

@@ -97,8 +97,9 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
 Task<Result<ArrivalState>> VolumeMover::BeginAttempt(const MoveShardVolumeRequest& request, ReceiveVolumeRequest& page,
                                                      bool keeps_records) {
   // Otherwise a later leader could continue a copy that the target has deleted.
-  if (!keeps_records)
+  if (!keeps_records) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ProposeProgress({request.volume, MigrationStep::kResetProgress}));
+  }
   page = {request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
   page.keeps_records = keeps_records;
   ArrivalState state = ArrivalState::kClearing;

@@ -5,6 +5,7 @@
 
 #include "raft/loaded_record_store.h"
 #include "runtime/disk.h"
+#include "runtime/synchronization.h"
 #include "unit/raft/test_group.h"
 
 namespace rowan {
