@@ -36,6 +36,8 @@ void DivideCache(uint64_t cache_bytes, NodeConfig& node) {
   // All groups of the server share these two. The record caches can exceed their budget, but stay below twice that.
   node.meta.shard_state.cache_budget = std::make_shared<CacheBudget>(cache_bytes / 8 * 3);
   node.meta.raft.store.cache_bytes = cache_bytes / 4;
+  // An eighth for the leases of a shard that carries the whole farm, at about 128 bytes each.
+  node.meta.shard.leases.max_lease_count = std::max<uint64_t>(kDefaultMaxLeaseCount, cache_bytes / 8 / 128);
 }
 
 Status ParseLogLevel(const std::string& name, LogLevel& level) {
