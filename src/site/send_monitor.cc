@@ -9,10 +9,6 @@ namespace {
 constexpr Duration kMaxQueueingDelay = 8ms;
 constexpr Duration kMaxRoundTripTime = 500ms;
 constexpr Duration kIdleTimeout = 1s;
-// Above this, the random arrivals of many hosts queue for the loop. Those of a few hosts are mostly their own guesses.
-constexpr double kMaxSharedUtilization = 0.6;
-constexpr size_t kMinSharingConnectionCount = 32;
-constexpr double kAveragedSampleCount = 8;
 
 // Of the connections that have sent something since `before`; nullopt if none has.
 std::optional<Duration> GetMedianRoundTripTime(const RpcServer::SendProgressMap& before,
@@ -53,21 +49,14 @@ Task<> SendMonitor::RunSampler() {
   RpcServer::SendProgressMap before = server_.ListSendProgress();
   Duration round_trip_time = GetMedianRoundTripTime({}, before).value_or(Duration::zero());
   TimePoint start_time = runtime_.Now();
-  Duration busy_time = runtime_.GetBusyTime();
-  for (double utilization = 0; idle_time_ < kIdleTimeout;) {
+  while (idle_time_ < kIdleTimeout) {
     co_await runtime_.Sleep(round_trip_time + kMaxQueueingDelay);
     RpcServer::SendProgressMap after = server_.ListSendProgress();
     const TimePoint now = runtime_.Now();
     SendSample sample = CompareSendProgress(before, after);
     sample.duration = now - std::exchange(start_time, now);
-    const Duration previous_busy_time = std::exchange(busy_time, runtime_.GetBusyTime());
-    const double busy_share = ConvertToSeconds(busy_time - previous_busy_time) / ConvertToSeconds(sample.duration);
-    utilization += (busy_share - utilization) / kAveragedSampleCount;
     // Requests that wait for the site's CPU or disk are as late as those that wait for its link.
-    if (server_.GetQueueingDelay() > kMaxQueueingDelay ||
-        (utilization > kMaxSharedUtilization && after.size() >= kMinSharingConnectionCount)) {
-      sample.late_count += std::exchange(sample.prompt_count, 0);
-    }
+    if (server_.GetQueueingDelay() > kMaxQueueingDelay) sample.late_count += std::exchange(sample.prompt_count, 0);
     capacity_.AddSample(sample, now);
     idle_time_ += sample.duration;
     round_trip_time = GetMedianRoundTripTime(before, after).value_or(round_trip_time);

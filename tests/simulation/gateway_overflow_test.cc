@@ -140,18 +140,6 @@ TEST_F(GatewayOverflowTest, GatewaysTakeReadsOnlyWhileTheSiteQueues) {
   EXPECT_FALSE(hosts_.front().content->AreSitesBusy());
 }
 
-TEST_F(GatewayOverflowTest, SiteRefusesGuessesWhileManyHostsKeepItsLoopBusy) {
-  const auto is_guess_refused = [&] {
-    const PrefetchRequest request{file_.view, file_.attributes.inode, {0, kTileBytes}};
-    return cluster_.Run(cluster_.CallNode("site-0", request))->retry_delay > 0s;
-  };
-  tile_bytes_ = kPageBytes;
-  AddHosts(2);
-  RunWave(600ms, [&] { EXPECT_FALSE(is_guess_refused()); });
-  AddHosts(40);
-  RunWave(600ms, [&] { EXPECT_TRUE(is_guess_refused()); });
-}
-
 TEST_F(GatewayOverflowTest, HostsChooseTheSameGatewayForAPartOfAFile) {
   AddHosts(kHostCount);
   SetLinks(NodeKind::kSite, kServerLink);
