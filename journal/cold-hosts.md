@@ -111,8 +111,8 @@ those textures whole, 72 MB. So at 40 MB and an idle site the synthetic task mus
 
 With 50 hosts on 4 cores and 160 per site, hosts received 41 MB per task for 23 that they needed. Every machine was short of CPU time, and no link was full.
 
-- Sites admitted guesses with a loop that was 68 to 86% busy, because they watched only their sockets. A loop above 60% with 32 connections now has
-  no spare capacity. That has a simulation test, but **was not measured on the farm**; by the model above, the guesses there cost about as much as the misses that they saved.
+- Sites admitted guesses with a loop that was 68 to 86% busy, because they watch only their sockets and their admission queue. **That is open.** 74d57ebb counted the replies
+  of a loop above 60% with 32 connections as late. It was reverted: its simulation test also passed without it, and a stricter one showed no refusal with it, for an unknown reason.
 - The sampling of sockets took 7% of a site, over the links of all hosts that had probed it. It now skips links without reads.
 - The search of `/proc` for open releases (`monitoring.md`) took 32% of a host machine: each of 50 mounts read the maps of all processes, every 30 s.
   It now waits until the mount's reads pause, for at most 2 minutes, and afterwards checks only one known user of each release.

@@ -1,4 +1,4 @@
-# A mount namespace for every pinned job
+# Mount namespaces for pinned jobs
 
 ## Problem
 
@@ -16,8 +16,8 @@ A namespace is easy to enter. The difficulty is that a job must still see a remo
 | Private mounts | Make the host's mounts shared | Rejected: it changes the whole host |
 | | Bind the mount point onto itself, as shared | Rejected: the bind outlasts `umount`, and other volumes still do not propagate |
 | | After a remount, link `releases` to `/proc/PID/fd/N` | Rejected: `realpath` reads that link as text, and loops |
-| | **A thread repeats the host's changes** with `open_tree` and `move_mount` | Built, for root. The job sees them slightly late, and holds an unmounted file system for that long. |
-| Both at once | | A user namespace can neither copy the host's mounts nor drop its own. So it is used only if the release was mounted in another namespace, as for a container, which sees no remount anyway. Otherwise walks stay requests. |
+| | A thread repeats the host's changes with `open_tree` and `move_mount` | Built for root in 783c9776, and removed. Under load a job read just after a remount, before the thread had copied it, and failed. The job also held every unmounted file system until then, so `umount` returned early. |
+| | **Only if the release was mounted in another namespace** | Built. That is a container, which sees no remount anyway. On other hosts with private mounts, walks stay requests. |
 
 - No process can leave a user namespace, and a security module may allow one but refuse its id maps. So a child creates and tries it, and the supervisor joins it afterwards.
 - The job's mounts are marked shared, in new peer groups. A nested job then follows its parent through the kernel, also where it could not remove the parent's locked tmpfs.

@@ -49,7 +49,8 @@ Result<std::unique_ptr<PinnedJob>> PinnedJob::Start(std::vector<std::string> exe
   struct statfs cover{};
   if (chdir(fmt::format("/proc/{}/root", std::strtol(line.data(), nullptr, 10)).c_str()) != 0 ||
       statfs(("." + mount_point).c_str(), &cover) != 0 || cover.f_type != TMPFS_MAGIC) {
-    return MakeError(ErrorCode::kNotSupported, "a job on {:?} has no mount namespace of its own", mount_point);
+    return MakeError(ErrorCode::kNotSupported, "a job on {:?} has no mount namespace; run `mount --make-rshared /`",
+                     mount_point);
   }
   job->asset_directory_ = asset_directory.substr(1);
   return job;

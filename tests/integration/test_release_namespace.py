@@ -68,20 +68,13 @@ def check_job_continues_on_next_mount(client, run_command):
     assert run_command(f"stat -f -c %T {client.path}/releases 2>/dev/null") == "failed"
     wait_until(lambda: run_command(f"readlink {client.path}/current") == "failed", "the job has seen the unmount")
     client.start()
-    assert read_after_remount(client, run_command) == "1"
+    assert run_command(f"cat {client.path}/current/assets/version") == "1"
     assert (client.path / "current/assets/version").read_text() == "2\n"
 
 
-def read_after_remount(client, run_command):
-    wait_until(lambda: run_command(f"test -d {client.path}/releases") == "", "the job has seen the mount")
-    return run_command(f"cat {client.path}/current/assets/version")
-
-
-@pytest.mark.parametrize("propagation, prefix", [
-    ("shared", []), ("private", []), ("shared", AS_USER), ("shared", AS_RESTRICTED_ROOT),
-], ids=["root", "root without propagation", "user", "root without CAP_SYS_ADMIN"])
-def test_job_sends_no_request_nests_and_survives_a_remount(channel, propagation, prefix):
-    run("mount", f"--make-{propagation}", channel.cluster.root)
+@pytest.mark.parametrize("prefix", [[], AS_USER, AS_RESTRICTED_ROOT], ids=["root", "user", "root without SYS_ADMIN"])
+def test_job_sends_no_request_nests_and_survives_a_remount(channel, prefix):
+    run("mount", "--make-shared", channel.cluster.root)
     client = channel.mount()
     with start_shell(channel, client, *prefix) as run_command:
         check_walk_sends_no_request(client, run_command)
@@ -94,29 +87,18 @@ def test_job_sends_no_request_nests_and_survives_a_remount(channel, propagation,
         with start_shell(channel, client, *prefix, channel.program, client.path, "--") as run_nested_command:
             check_walk_sends_no_request(client, run_nested_command)
             check_job_continues_on_next_mount(client, run_command)
-            wait_until(lambda: read_after_remount(client, run_nested_command) == "1", "the nested job reads again")
+            wait_until(lambda: run_nested_command(f"cat {client.path}/current/assets/version") == "1",
+                       "the nested job reads again")
 
 
-def test_job_follows_other_mounts_without_propagation(channel):
-    directory = channel.cluster.root / "scratch"
-    directory.mkdir()
-    with start_shell(channel, channel.mount()) as run_command:
-        for text in ("first", "second"):
-            assert run_command(f"ls {directory}") == ""
-            run("mount", "-t", "tmpfs", "scratch", directory)
-            (directory / text).touch()
-            wait_until(lambda: run_command(f"ls {directory}") == text, "the job has seen the mount")
-            run("umount", directory)
-            wait_until(lambda: run_command(f"ls {directory}") == "", "the job has seen the unmount")
-
-
-def test_user_without_propagation_has_a_namespace_only_in_a_container(channel):
-    """The user's namespace could not follow a remount, which a container does not see in any case."""
+@pytest.mark.parametrize("prefix", [[], AS_USER], ids=["root", "user"])
+def test_job_without_propagation_has_a_namespace_only_in_a_container(channel, prefix):
+    """The namespace could not follow a remount, which a container does not see in any case."""
     client = channel.mount()
-    with start_shell(channel, client, *IN_CONTAINER, *AS_USER) as run_command:
+    with start_shell(channel, client, *IN_CONTAINER, *prefix) as run_command:
         check_walk_sends_no_request(client, run_command)
-    with start_shell(channel, client, *AS_USER) as run_command:
-        assert run_command(f"cat {client.path}/current/assets/version") == "1"
+    with start_shell(channel, client, *prefix) as run_command:
+        assert run_command("readlink /proc/self/ns/mnt") == os.readlink("/proc/self/ns/mnt")
         check_job_continues_on_next_mount(client, run_command)
 
 

@@ -14,7 +14,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
@@ -123,8 +123,22 @@ def write_assets(directory: Path, version: int, arguments: argparse.Namespace) -
     run_rowan("bench", "assets", directory, version, *arguments.assets_options, timeout=COMMAND_TIMEOUT)
 
 
+@contextmanager
+def propagate_mounts(directory: Path) -> Iterator[None]:
+    """Makes the mounts below `directory` shared, as systemd makes all of them. A job's namespace needs that."""
+    if subprocess.check_output(["findmnt", "-no", "PROPAGATION", "-T", directory], text=True).startswith("shared"):
+        yield
+        return
+    subprocess.run(["mount", "--bind", "--make-shared", directory, directory], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
 def measure_rowan_render_wave(system: str, arguments: argparse.Namespace) -> Report:
-    with start_cluster(*arguments.cluster_options) as cluster:
+    with (start_cluster(*arguments.cluster_options) as cluster,
+          propagate_mounts(cluster.root) if arguments.recommended else nullcontext()):
         cluster.run("volume", "create", "assets")
         cluster.run("volume", "create", "shots", *VOLUME_OPTIONS[system])
         workstation = cluster.mount("assets").path

@@ -23,8 +23,7 @@ std::vector<MountEntry> ParseMountTable(std::string_view text) {
   for (const absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
     const std::vector<absl::string_view> fields = absl::StrSplit(line, ' ');
     if (fields.size() <= kFirstOptionalField) continue;
-    MountEntry entry{std::string(fields[0]), std::string(fields[1]), std::string(fields[2]), UnescapePath(fields[3]),
-                     UnescapePath(fields[4])};
+    MountEntry entry{std::string(fields[0]), std::string(fields[2]), UnescapePath(fields[3]), UnescapePath(fields[4])};
     for (size_t index = kFirstOptionalField; index < fields.size() && fields[index] != "-"; ++index) {
       entry.is_shared |= fields[index].find("shared:") == 0;
       entry.is_slave |= fields[index].find("master:") == 0;

@@ -15,7 +15,6 @@ struct MountEntry {
   }
 
   std::string id;
-  std::string parent_id;
   std::string device;  // MAJOR:MINOR
   std::string root;    // Within the file system.
   std::string mount_point;
