@@ -38,3 +38,23 @@ A revert had no dry run, so its reads blocked the loop on a cold disk. It has on
 in front of every other volume's. It now shrinks that window, down to 64, while the latency is more than 3 ms above the lowest
 one that it has seen. This protects other volumes from Rowan's own bulk commands only. A fair queue per volume, in the gateway's
 batches of commits, would also cover `rm -r` on a thousand hosts.
+
+## Measurements
+
+Single runs on 32 cores whose load average was 80 before and 140 after the change. The p99 of an idle `fstat` was 11 and 33 ms, so these
+runs cannot show the goal of 10 ms. They used 50,000 and 25,000 files, and both builds read differences by merged scans.
+
+| During | `fstat` in another volume, p50 / p99 in ms: before | After | The leader's loop, µs per file: before | After |
+|---|---|---|---|---|
+| Nothing | 1.0 / 11 | 2.1 / 33 | | |
+| An import | 6.6 / 113 | 4.8 / 37 | 40 | 58 |
+| A removal | 9.9 / 46 | 5.6 / 30 | 54 | 40 |
+| Reclamation | 12 / 96 | 6.4 / 47 | 67 | 51 |
+| A revert | 17 / 86 | 10 / 70 | 91 | 111 |
+| A purge | 33 / 287 | 6.1 / 65 | 151 | 95 |
+
+The guess that a revert would become cheaper was wrong. Its dry run reads each page again, and takes more of the loops than the apply. Keeping the
+page for the apply would remove that. An import of as many files took longer with the smaller window, 270 against 160 µs per file, under the higher load.
+
+The pacer takes the loop's CPU time for its busy time. On a machine without free cores, the time for which the loop was descheduled thus counts as idle,
+and the steps grow to their limit.

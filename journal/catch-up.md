@@ -26,3 +26,11 @@ A copy of files would also copy their damage, which reading the records had reve
 
 Records are still sent to a member of 0.4, to one with a nearly full disk, for which the tables' garbage may not fit, for a store under 4 MiB,
 and after files have failed for a lasting reason, such as another version of RocksDB.
+
+The first version took the chunks in their order of arrival. The simulator keeps that order, but on real links they overtook each other, so every
+copy failed and fell back to records. Only a test that required the files to be installed showed it. The receiver now waits for a chunk's predecessors.
+
+## Measurements
+
+One run, with all data in memory, on 32 cores with a load average of 150: under 10,000 mutations per second, a wiped follower installed a store
+of 60 MiB 0.46 s after the leader had begun its checkpoint. That is about 130 MiB/s. No larger store was run, and the archive ran only in the simulator.

@@ -42,3 +42,16 @@ the parent's map before it fetches payload. A late site still gets a difference 
 
 With the leader out of the way, a site's loop was the limit, at 27 µs per file. 37% of that looked up each new chunk in the base
 snapshot, with a seek, and 25% read records that did not exist. `PreloadRecords` fills the cache for a page by the same merge.
+
+## Measurements
+
+Single runs with two sites, on 32 cores whose load average was 75 to 200, so the durations are upper bounds. The figures of 0.4 are from an earlier day.
+
+| Build | New files | First publish: duration, the leader's busiest thread | Second publish |
+|---|---|---|---|
+| 0.4 | 150,000 | 2.7 s, 11 µs per file | 32.6 s, 208 µs per file |
+| Merged reads off the loop | 100,000 | 5.2 s, 5 µs | 8.5 s, 7 µs |
+| With `PreloadRecords` at the sites | 150,000 | 5.9 s, 4 µs | 8.5 s, 6 µs |
+
+The goal of 10 s for 750,000 files is not shown, and that size was not run. What stands in the way is the site: one loop applies the records,
+and writes an index entry for each. Sorted tables that a worker builds from the pages would remove both costs.

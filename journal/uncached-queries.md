@@ -28,3 +28,22 @@ answers the whole batch again, from the record cache. Validating the earlier ans
 | Reader threads answer whole queries | Needs a published view of the overlay and a decoded cache per thread. That is what query loops are. |
 | Pin the partitions inside the block cache | Reasoned: where they exceed it, no data block stays, and every scan ends in a blocking read. |
 | Subcompactions | RocksDB starts their threads during a compaction, and aborts if it cannot. Four compaction threads are started with the store instead. |
+
+## Loop turns
+
+With 120 gateways, the batches that were ready together filled one turn of the loop. Its ticks came late, and the leader handed over as too slow.
+A turn now answers about 1,024 queries.
+
+A follower with its tables in the page cache spent 28% of its loop on preloading entries, because one miss per second kept that on. A group that applies
+200 entries per second now preloads only above one miss per two entries. The gain of that was not measured.
+
+## Measurements
+
+The goal of 200,000 uncached queries per second is not shown. The only runs were on 32 cores with a load average of 140 to 200, where a busy
+thread got 0.4 cores and leaders handed over during the fill too. With 250,000 files and `cache_size` 16 MiB, a query took 18 to 26 µs of the loop and 21 to 31 µs
+of reader threads, at 5,000 to 15,000 per second. The previous build finished neither of two attempts within their timeouts, so no change has a gain of its own.
+
+In a profile, the passes over the queries were 38% of the loop; the rest was sockets, TLS and renewals, which read uncached sessions on the loop.
+An extent query still takes three passes, because its chunk is requested only after its inode has arrived.
+
+Larger checkpoints were not tried.
