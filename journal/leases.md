@@ -38,8 +38,8 @@ block is now valid if the client still holds the lease, within its term, after t
 
 ## Costs
 
-- A holder that is paused or killed delays the first write to each of its keys, and the commits batched with it, by up
-  to 0.8 s.
+- A holder that is paused or killed delays the first write to each of its keys by up to 0.8 s. It also delayed the
+  mutations batched with that write, until those were [answered separately](watches.md).
 - A new leader delays writes until 0.8 s after its voters last heard a leader, so the election counts toward the wait
   (`failover.md`). The term is that short to keep failover under 2 s. A group's first leader skips the wait.
 - A key is leased after a quiet period of 0.1 s, which doubles up to 2 s while changes keep revoking it.
