@@ -25,8 +25,9 @@ an unlink of the new name that was listed earlier marks it never. A read between
 time covers that, because the unlink had already started.
 
 `specs/read_leases.pml` has the rule. It fails if the ticket is taken after the read, if its term is not checked, or if a change is
-published after its last mark. `SettledTimeTest` checks it in `LeaseAuthority`. A simulated cluster with random reads and writes and
-no quiet period did not produce the race: it passed although the ticket's time was ignored. So no test yet shows that the time reaches the grant.
+published after its last mark. `SettledTimeTest` checks it in `LeaseAuthority`, and `AnswerThatAWriteHasOvertakenIsNotLeased` in a simulated
+cluster; both fail if the ticket's time is ignored. Random reads and writes without a quiet period did not produce the race, nor did pausing
+the followers. It took blocked acknowledgements.
 
 With lease holders that never answer from their leases, a grant cost the shard's loop about 2.5 µs, more than a query costs a query loop.
 Grants for query loops therefore get at most a quarter of that loop's time. The other answers go without a lease.

@@ -82,6 +82,37 @@ TEST_F(QueryLoopTest, ReadsUnderLeasesStayFreshDuringWrites) {
   EXPECT_GT(cluster_->GetMetric("lease_revocations_total", cluster_->FindLeader(volume_.group)), 100U);
 }
 
+// While the followers' acknowledgements are blocked, a write stays unapplied and the confirmations queue up. The last
+// of them reaches the shard's loop only after the write has applied.
+TEST_F(QueryLoopTest, AnswerThatAWriteHasOvertakenIsNotLeased) {
+  StartShard({.min_count = 3, .max_count = 3, .crowded_link_count = 1},
+             {.quiet_period = Duration::zero(), .first_quiet_period = Duration::zero()});
+  const ValidateRequest request{volume_.group, {{{volume_.id}, {}, GetExtentsQuery{file_, kRange}}}};
+  ASSERT_THAT(Run(cluster_->CallShard(request)), IsOk());
+  cluster_->RunFor(100ms);
+  ASSERT_TRUE(Run(cluster_->CallShard(request))->answers.at(0).lease);
+
+  const std::string leader = cluster_->FindLeader(volume_.group);
+  const auto block_acknowledgements = [&](bool is_blocked) {
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) {
+      if (name != leader) cluster_->simulator().SetLinkBlocked(name, leader, is_blocked);
+    }
+  };
+  block_acknowledgements(true);
+  const auto write = Start(writer_->WritePattern(file_, kRange, 2));
+  std::vector<Future<Result<ValidateResponse>>> validations;
+  for (int count = 0; count < 10; ++count) {
+    cluster_->RunFor(10ms);
+    validations.push_back(Start(cluster_->CallShard(request)));
+  }
+  cluster_->RunFor(10ms);
+  block_acknowledgements(false);
+  const Version write_version = Run(write.Get())->version;
+  const VersionedAnswer answer = Run(validations.back().Get())->answers.at(0);
+  ASSERT_LT(answer.version, write_version);
+  EXPECT_FALSE(answer.lease);
+}
+
 TEST_F(QueryLoopTest, ReplicaOfADeposedLeaderAnswersNoRead) {
   StartShard();
   WaitForReplica();
