@@ -116,3 +116,5 @@ With 50 hosts on 4 cores and 160 per site, hosts received 41 MB per task for 23 
 - The sampling of sockets took 7% of a site, over the links of all hosts that had probed it. It now skips links without reads.
 - The search of `/proc` for open releases (`monitoring.md`) took 32% of a host machine: each of 50 mounts read the maps of all processes, every 30 s.
   It now waits until the mount's reads pause, for at most 2 minutes, and afterwards checks only one known user of each release.
+
+No change of these two sections was timed on an idle machine, and `tools/benchmark.py prefetch` was not run again.
