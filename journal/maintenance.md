@@ -24,7 +24,7 @@ The leader remembers each group in which it has replaced a store that was down, 
 whether the replacement has finished or not, and the store copies only what it has missed.
 
 Reversing an unfinished change is safe although the substitute is incomplete. An object of an earlier epoch has a write quorum in the restored list, as it had before. One of the replacement's epoch has a quorum in the list
-that is dropped, from which every member must now pull. Simply clearing the change would leave such an object with k fragments.
+that is dropped, from which every member must now pull. Simply clearing the change would leave such an object with k fragments. This is reasoned and simulated; the models in `specs` have only one change.
 
 A rule without memory, "cancel a change whose former member is live", cannot tell a replacement from balancing, and would reverse its own reversal. A store that returns empty or unwritable gets nothing back, and one
 that only sends heartbeats does not count: a process that fails to open its log would otherwise cancel its replacement at each restart.

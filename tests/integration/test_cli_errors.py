@@ -15,7 +15,7 @@ def assert_one_line_error(result, *expected_parts):
 
 @pytest.mark.parametrize("arguments, expected_part", [
     ([], "expected a command"),
-    (["volume"], "create, list"),
+    (["volume"], "create, clone, list"),
     (["volumes", "list"], '"volumes" is not a command'),
     (["volume", "create"], "NAME"),
     (["volume", "create", "a", "b"], "b"),
