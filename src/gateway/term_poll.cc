@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/synchronization.h"
+
 namespace rowan {
 namespace {
 
