@@ -18,6 +18,7 @@ The only functions above 2% were the scheduler's and `memmove`.
 ## Changes
 
 Counts per task, with 4 tasks on a machine whose load average was 150; one run each. Such a machine forms few batches, and makes the voters' flushes uneven.
+The last column also has other changes of the same period, to probes and watches.
 
 | | Before | The floor's direct write | All changes |
 |---|---|---|---|
@@ -33,6 +34,40 @@ Counts per task, with 4 tasks on a machine whose load average was 150; one run e
 - **Dead blocks.** A compositor's cache kept each frame after its lease had ended, so every frame faulted 4 MiB in until the cache was full. A new stream now
   frees them. In a steady state this saves no faults, only cache space.
 - **Write-back** keeps the buffers of sequential writes from 64 KiB on, which removes the `WriteBuffer` row below.
+
+## On an idle machine
+
+32 vCPUs and one disk; `tools/benchmark.py --only render --duration 5` with a fifth of the assets, and `--only file --duration 2 --file-scale 0.1`, in three
+alternating rounds without an error or a wrong answer. The builds are 9465d549 and fa91fba3, which differ also in their prefetching, watches and meta servers.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| Wave, tasks/s | 109, 109, 95 | 129, 115, 112 | About 170 |
+| Machine CPU per task, ms | 132, 135, 142 | 114, 119, 121 | 100 |
+| With `--write-back`, but not under `release exec`: tasks/s | 139, 127, 120 | 151, 152, 145 | |
+| The same, CPU per task | 109, 111, 114 | 102, 98, 102 | |
+| A task's create, rename and unlink together, ms | 78, 83, 94 | 48, 58, 57 | |
+| Its 16 writes, ms | 160, 157, 181 | 152, 166, 174 | |
+| 4 KiB write and `fsync`, per second | 571, 540, 527 | 589, 565, 567 | 700 |
+| Create with `fsync`, 16 processes | 383, 415, 444 | 511, 531, 526 | 600 |
+| `rm -r`, files per second | 563, 590, 606 | 703, 640, 668 | |
+
+| The new build with one change | Tasks/s | CPU per task, ms |
+|---|---|---|
+| None | 129, 115, 112 | 114, 119, 121 |
+| Every answer waits for the volume's version | 115, 119, 114 | 121, 120, 119 |
+| The wait for the last voter is 2 ms again | 121, 125, 123 | 114, 115, 118 |
+| A store pauses 1.5 ms after a bulk batch of several records (not kept) | 123, 122, 110 | 109, 109, 118 |
+
+None of these differs by more than the noise. The guess that witnesses slow this wave was wrong: the longer wait gains nothing here, and may cost a few percent.
+Its only measured gain is the halved work of the witnesses on an overloaded machine.
+
+**What stands in the way.** Two thirds of a task's time are its 16 writes, which did not get faster: each waits for the stores, the Raft logs and the floor
+in series, and [the one device](wave-accounting.md) serves all of them in order. At its 1,185 MiB/s, the 6.5 MiB of a task alone allow 182 tasks/s, and `--write-back`
+reaches four fifths of that. A single 4 KiB write gained only 5%, far less than a flush's time predicted; that chain was not traced again.
+
+**Small commits behind bulk data.** `tools/farm_wave.py local` with 12 hosts and limited links, one run each, did not reproduce the delay seen between machines: a create's
+median was 7.2 ms before and 6.6 after, and an append's 5.6 and 5.4. Their p99 was 27 ms before, and 35 and 32 after. That delay remains open.
 
 ## Copies
 
