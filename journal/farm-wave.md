@@ -112,3 +112,8 @@ CPU time, had not reported after 55 s.
 
 Here the machines waited: each exchange with the leader took 200 to 300 ms, and no resource was full. The run does not show for what. The
 suspect is that a batch of commits is answered only when its slowest lease holder has. The leader's largest symbol, 12% of its loop, was the index of `RecordCache`.
+
+## Commit 5dc5ab8e
+
+The question for the same cluster: do the changes that followed remove those costs at this size, and are the shared watches, the deferred
+mutations and the query loops right with 120 gateways?
