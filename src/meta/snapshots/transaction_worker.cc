@@ -2,7 +2,6 @@
 
 #include "lease/lease_keys.h"
 #include "rpc/schema/transaction_support.h"
-#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
@@ -11,10 +10,6 @@ constexpr Duration kTick = 500ms;
 // A hold, the usual reason for a failed step, lasts for milliseconds.
 constexpr Duration kRetryInterval = 10ms;
 constexpr size_t kMaxListedInodes = 4096;
-// A medium commit takes about as long for the flushes of its steps as for their work, so several share one flush. A
-// large one is left to alternate with the other writers' entries.
-constexpr size_t kPipelinedStepCount = 4;
-constexpr uint64_t kMaxPipelinedRecordCount = 16384;
 
 std::vector<LeaseKey> ListInodeKeys(VolumeId volume, InodeId inode) {
   std::vector<LeaseKey> keys;
@@ -72,15 +67,7 @@ Task<Status> TransactionWorker::RunStep(volume::NextCommitStep step) {
     }
   }
   const bool is_notifying = command.phase == volume::CommitPhase::kNotifying;
-  if (!command.may_publish && !is_notifying) {
-    // A step that follows the end of its phase does nothing.
-    const bool is_pipelined = !command.recalled_inode && step.record_count <= kMaxPipelinedRecordCount;
-    std::vector<Task<Result<Empty>>> proposals;
-    while (proposals.size() < (is_pipelined ? kPipelinedStepCount : 1)) {
-      proposals.push_back(shard_.ProposeInTerm(term_, command));
-    }
-    co_return (co_await RunAll(std::move(proposals))).back().status();
-  }
+  if (!command.may_publish && !is_notifying) co_return (co_await shard_.ProposeInTerm(term_, command)).status();
 
   ROWAN_CO_ASSIGN_OR_RETURN(std::optional<std::vector<LeaseKey>> keys, co_await ListClaimedKeys(volume, step.root));
   if (!is_notifying && keys) co_return co_await ProposeChange(command, *std::move(keys));

@@ -25,9 +25,7 @@ std::optional<NextCommitStep> ShardTransactions::FindNextStep(VolumeId id) {
   const bool may_publish =
       phase == CommitPhase::kPublishing || (phase == CommitPhase::kValidating && FitsSingleEntry(header, tag));
   const Version request_version = header.transactions.open_transactions.at(tag).request_version;
-  return NextCommitStep{{id, request_version, phase, may_publish, leased_inode},
-                        GetRoot(header, tag),
-                        header.map.branches.branches.at(tag).write_count};
+  return NextCommitStep{{id, request_version, phase, may_publish, leased_inode}, GetRoot(header, tag)};
 }
 
 InodeId ShardTransactions::FindEndedRoot(VolumeId id) {

@@ -13,8 +13,7 @@ namespace rowan::volume {
 struct NextCommitStep {
   // The leader must first do what its fields state: revoke the leases if `may_publish`, and recall `recalled_inode`.
   AdvanceCommitCommand command;
-  InodeId root;               // With its tag.
-  uint64_t record_count = 0;  // At least that of the branch.
+  InodeId root;  // With its tag.
 };
 
 struct LiveShard;

@@ -61,11 +61,18 @@ RecordBatch::RecordBatch(RecordHistory& history, std::vector<RecordKey> keys)
     }
     for (; begin < end; ++begin) live_values_[begin] = history.store().Get(live_keys[begin]);
   });
+  for (size_t index = 0; history.HasInheritedLayers() && index < keys_.size(); ++index) {
+    if (!live_values_[index]) live_values_[index] = history.Read(keys_[index], Version());
+  }
 }
 
 std::vector<std::optional<std::string>> RecordBatch::ReadValues(Version snapshot) {
   WriteBehindStore& store = history_.store();
   std::vector<std::optional<std::string>> values(keys_.size());
+  if (history_.IsComposite(snapshot)) {
+    std::ranges::transform(keys_, values.begin(), [&](const RecordKey& key) { return history_.Read(key, snapshot); });
+    return values;
+  }
   std::vector<size_t> indexes;
   std::vector<RecordKey> keys;
   std::vector<Key> bounds;
