@@ -77,4 +77,9 @@ The state machine alone, over a store in memory and in CPU time: `begin` takes 0
 1,000 replaced files 20 to 22 ms. That of 100,000 takes 6.7 s in 784 entries, the longest of 83 ms; other writers wait for
 one entry at a time. That size has not been measured with real processes.
 
+A commit of 1,000 files takes about 10 entries, each with its flush. Proposing four steps at once should have saved half of them (349d6e9e).
+Alternately on the loaded machine, the median of six commits went from 384 to 375 ms, and that of another host's longest write from 105 to 224 ms,
+so it was reverted. There the time is not in the flushes. Of the 133 ms on an idle machine, the program's start has about 25 and the state machine 22;
+the rest has not been broken down.
+
 Clones and partial releases did not become branches in the end: see [clones](clones.md) and [partial releases](partial-releases.md).

@@ -16,8 +16,8 @@ The options in these tables were reasoned about, and only the bold ones were bui
 | **Read through to a snapshot of the source** | The clone's versions continue from that snapshot, and it has a permanent snapshot at that version. |
 
 An inherited record is thus *covered*, and replacing it is the existing path: the old value goes to the history, with its two indexes.
-Differences, reverts, mirrors, transactions and the merged scans of `RecordBatch` needed no change, because every key in those indexes
-is complete in the clone's own tables. The history could serve as the tombstone, but testing it is a seek; a row per replaced key makes
+Differences, reverts, mirrors and transactions needed no change, because every key in those indexes is complete in the clone's own tables.
+Code that fills the record cache from the live table directly, as `RecordBatch` does, must fall through too. The history could serve as the tombstone, but testing it is a seek; a row per replaced key makes
 it a point read. A volume that is no clone pays one test of an empty vector on a cache miss.
 
 A miss costs two point reads per generation. A limit on the depth would stop a nightly chain of clones, so beyond 8 layers the clone
@@ -42,6 +42,9 @@ clone's data unreadable after the deletion of its source.
 
 `fsck` cannot sum a clone's records to zero without reading its source. But the inherited ones balance among themselves, so it
 subtracts those that were replaced, and checks the ancestors separately.
+
+A clone first kept the estimated size of a hole that its source was still reclaiming, for ever, because the queue of removals is not in
+a snapshot. Now a snapshot lists those files, and the clone queues them.
 
 ## What is left
 

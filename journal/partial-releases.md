@@ -29,11 +29,15 @@ back to the last release for everything outside the paths. Now it passes that ve
 
 The directory of a transaction is too coarse, because tools begin at the volume's root. A mark on each inode is overwritten by the next
 change. So a commit logs its inodes while an older snapshot exists. The result has a transaction's change of an inode if its content version is
-at least the commit's; that needs no record of what earlier partial releases have included. Mirror rounds and reverts bypass the log, so after them
+at least the commit's; that needs no record of what earlier partial releases have included.
+
+Inodes alone were wrong: a tile that the transaction had created, and that a later `sed -i` had replaced, was in neither snapshot, and the
+release got the manifest without it. So the log also has the names, each with its directory's inode and path. Mirror rounds and reverts bypass the log, so after them
 `--only` is refused until the next full release.
 
 An inode that the base also has outside the paths could have been copied under a new number. For a moved directory that renumbers a whole tree,
-and again at each later partial release. It is refused instead, unless only the file's names have changed.
+and again at each later partial release. It is refused instead, unless only the file's names have changed. Such a file first kept its content
+version with another link count, and mounts, which share an inode between releases by that version, showed the wrong count.
 
 ## Candidates
 
