@@ -75,7 +75,7 @@ log entries, and another writer's single write took up to 200 ms meanwhile.
 
 The state machine alone, over a store in memory and in CPU time: `begin` takes 0.1 ms among 100,000 files, and the commit of
 1,000 replaced files 20 to 22 ms. That of 100,000 takes 6.7 s in 784 entries, the longest of 83 ms; other writers wait for
-one entry at a time. That size has not been measured with real processes.
+one entry at a time. With real processes on the loaded machine it took 39 s, and another host's longest write 418 ms.
 
 A commit of 1,000 files takes about 10 entries, each with its flush. Proposing four steps at once should have saved half of them (349d6e9e).
 Alternately on the loaded machine, the median of six commits went from 384 to 375 ms, and that of another host's longest write from 105 to 224 ms,

@@ -32,7 +32,8 @@ change. So a commit logs its inodes while an older snapshot exists. The result h
 at least the commit's; that needs no record of what earlier partial releases have included.
 
 Inodes alone were wrong: a tile that the transaction had created, and that a later `sed -i` had replaced, was in neither snapshot, and the
-release got the manifest without it. So the log also has the names, each with its directory's inode and path. Mirror rounds and reverts bypass the log, so after them
+release got the manifest without it. So the log also has the names, each with its directory's inode and path. It also marks
+moved directories, because swapping in a staged directory changes no inode and no name below it. Mirror rounds and reverts bypass the log, so after them
 `--only` is refused until the next full release.
 
 An inode that the base also has outside the paths could have been copied under a new number. For a moved directory that renumbers a whole tree,

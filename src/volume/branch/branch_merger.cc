@@ -75,6 +75,9 @@ void BranchMerger::MergeInode(const InodeChange& change) {
       change.HasOwnPermissions()) {
     changes_.inodes.push_back(change.id);
     changes_.names[own->parent].insert(own->name);
+    if (own->IsDirectory() && change.base != nullptr && !change.IsRemoved() && change.IsMoved()) {
+      changes_.names[own->id()].insert(kMovedDirectoryName);
+    }
   }
   if (change.IsRemoved()) return UnlinkStagedInode(context_, change.id);
 

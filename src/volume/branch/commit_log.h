@@ -6,6 +6,9 @@
 
 namespace rowan::volume {
 
+// In CommittedDirectory::names: the directory has been moved, and with it all that is below it.
+inline constexpr char kMovedDirectoryName[] = "";
+
 struct CommittedDirectory {
   using Format = StoredRecordFormat;
   InodeId inode;

@@ -83,6 +83,12 @@ class CompositePlanner {
     co_return result;
   }
 
+  Task<Status> Check(std::function<Status(RecordHistory&)> check) {
+    Status status;
+    ROWAN_CO_RETURN_IF_ERROR(co_await reader_([&](RecordHistory& history) { status = check(history); }));
+    co_return status;
+  }
+
   Task<Result<std::optional<Inode>>> ReadChild(Version snapshot, InodeId directory, const std::string& name) {
     return Read([=](RecordHistory& history) { return LookUpChild(history, snapshot, directory, name); });
   }
@@ -164,6 +170,7 @@ class CompositePlanner {
       ROWAN_CO_ASSIGN_OR_RETURN(std::optional<Inode> child, co_await ReadChild(recipe_.source, directory, name));
       if (!child) break;
       directory = source_inodes.emplace_back(*std::move(child)).id();
+      if (source_inodes.size() < path.size()) ancestors_.insert(directory);
     }
     if (path.empty()) {
       ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> root, co_await ReadInodePairs({kRootInode}));
@@ -188,6 +195,7 @@ class CompositePlanner {
       }
       if (!base) ROWAN_CO_RETURN_IF_ERROR(co_await AddAncestor({parent, path[index]}, source_inodes[index]));
       parent = base ? base->id() : source_inodes[index].id();
+      ancestors_.insert(parent);
     }
     const LinkName link{parent, path.back()};
     if (!base || !source || base->id() != source->id())
@@ -394,6 +402,8 @@ class CompositePlanner {
     const SplitDetector detector(recipe_.base, recipe_.source, paths, links_, changes_);
     std::set<TransactionId> added_transactions;
     ROWAN_CO_RETURN_IF_ERROR(co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
+      ROWAN_CO_RETURN_IF_ERROR(co_await Check(
+          [&](RecordHistory& history) { return detector.CheckAncestorsAreUnmoved(history, row, ancestors_); }));
       ROWAN_CO_ASSIGN_OR_RETURN(const bool is_added, co_await Read([&](RecordHistory& history) {
                                   return detector.AddsAnyChange(history, row);
                                 }));
@@ -403,10 +413,7 @@ class CompositePlanner {
     if (added_transactions.empty()) co_return {};
     co_return co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
       if (!added_transactions.contains(row.transaction)) co_return {};
-      ROWAN_CO_ASSIGN_OR_RETURN(const std::optional<Status> status, co_await Read([&](RecordHistory& history) {
-                                  return std::optional(detector.CheckHasAllChanges(history, row));
-                                }));
-      co_return status.value_or(Status());
+      co_return co_await Check([&](RecordHistory& history) { return detector.CheckHasAllChanges(history, row); });
     });
   }
 
@@ -431,6 +438,7 @@ class CompositePlanner {
   std::map<InodeId, LinkCounts> links_;
   std::map<InodeId, ComposedChange> changes_;
   std::map<InodeId, Inode> parents_;  // The directories above the paths that the result adds or changes.
+  std::set<InodeId> ancestors_;       // All directories above the paths, in the base and in the source.
   Usage usage_;
   Overrides overrides_;
   size_t override_bytes_ = 0;

@@ -38,6 +38,7 @@ void SplitDetector::VisitNames(RecordHistory& history, const CommittedDirectory&
   const InodeId base_directory = FindDirectory(history, base_, directory);
   const InodeId source_directory = FindDirectory(history, source_, directory);
   for (const std::string& name : directory.names) {
+    if (name == kMovedDirectoryName) continue;
     const std::optional<Inode> base = LookUpChild(history, base_, base_directory, name);
     const std::optional<Inode> source = LookUpChild(history, source_, source_directory, name);
     NameState state = NameState::kUnaffected;
@@ -51,6 +52,23 @@ void SplitDetector::VisitNames(RecordHistory& history, const CommittedDirectory&
     }
     if (!visit(name, state)) return;
   }
+}
+
+Status SplitDetector::CheckAncestorsAreUnmoved(RecordHistory& history, const CommittedInodes& row,
+                                               const std::set<InodeId>& ancestors) const {
+  for (const CommittedDirectory& directory : row.directories) {
+    if (!ancestors.contains(directory.inode) || !directory.names.contains(kMovedDirectoryName)) continue;
+    const std::optional<Inode> base = ReadRecord<Inode>(history, base_, directory.inode);
+    const std::optional<Inode> source = ReadRecord<Inode>(history, source_, directory.inode);
+    if (base && source && CountNames(base) == CountNames(source) && base->parent == source->parent &&
+        base->name == source->name)
+      continue;
+    return MakeError(ErrorCode::kNotPermitted,
+                     "the release would have only a part of transaction {}, which has moved a directory above the "
+                     "paths to {:?}; pass --only for its old and its new path",
+                     row.transaction, FormatPath(directory.path));
+  }
+  return {};
 }
 
 bool SplitDetector::AddsAnyChange(RecordHistory& history, const CommittedInodes& row) const {

@@ -29,6 +29,9 @@ class SplitDetector {
   SplitDetector(Version base, Version source, const std::vector<Path>& paths,
                 const std::map<InodeId, LinkCounts>& links, const std::map<InodeId, ComposedChange>& changes);
 
+  // kNotPermitted if `row` has moved one of `ancestors`, the directories above the paths, and the base lacks that move.
+  Status CheckAncestorsAreUnmoved(RecordHistory& history, const CommittedInodes& row,
+                                  const std::set<InodeId>& ancestors) const;
   // Whether the composite snapshot has a change of `row` that its base lacks.
   bool AddsAnyChange(RecordHistory& history, const CommittedInodes& row) const;
   // kNotPermitted, with some paths, if it lacks a change of `row`.

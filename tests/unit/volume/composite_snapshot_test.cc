@@ -120,6 +120,24 @@ TEST_F(CompositeSnapshotTest, TransactionIsNotSplitAfterItsFilesAndDirectoriesWe
   EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"/steel/new\""));
 }
 
+TEST_F(CompositeSnapshotTest, MoveOfADirectoryAboveThePathsIsNotSplit) {
+  const auto rename = [&](const TestTransaction& transaction, const char* source, const char* target) {
+    EXPECT_TRUE(Mutate(RenameEntry{transaction.root, source, transaction.root, target}).ok());
+  };
+  const InodeId staged = Create("next", S_IFDIR);
+  for (const char* name : {"tile", "other"}) Create(name, S_IFREG, staged);
+  RunTransaction([&](const TestTransaction& transaction) {
+    rename(transaction, "wood", "old");
+    rename(transaction, "next", "wood");
+  });
+  EXPECT_THAT(Publish({"wood/tile"}), HasSubstr("moved a directory above the paths"));
+  EXPECT_EQ(Publish({"wood", "old"}), "");
+  Rewrite(RunQuery(LookupQuery{staged, "tile"})->inode);
+  EXPECT_EQ(Publish({"wood/tile"}), "") << "the release already has the move";
+  RunTransaction([&](const TestTransaction& transaction) { rename(transaction, "steel", "iron"); });
+  EXPECT_THAT(Publish({"steel/tile"}), HasSubstr("moved a directory above the paths to \"/iron\""));
+}
+
 TEST_F(CompositeSnapshotTest, RevertOfATransactionIsNotSplit) {
   RunTransaction([&](const TestTransaction& transaction) {
     Rewrite(transaction.Map(wood_tile_));
