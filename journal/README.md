@@ -76,7 +76,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [partial-failures](partial-failures.md): Partial failures, and a health check that is true
 - [partial-releases](partial-releases.md): Partial releases and candidates
 - [permissions](permissions.md): Permission checks in shared directories
-- [pinned-namespaces](pinned-namespaces.md): A mount namespace for every pinned job
+- [pinned-namespaces](pinned-namespaces.md): Mount namespaces for pinned jobs
 - [placement](placement.md): Replication and placement changes
 - [polling](polling.md): Polling before a loop sleeps
 - [posix](posix.md): POSIX behavior across hosts
@@ -121,6 +121,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [unfinished-files](unfinished-files.md): Keeping half-written files out of releases
 - [volume-map](volume-map.md): The volume map
 - [volume-move](volume-move.md): Moving a volume between shards
+- [watches](watches.md): Watches and lock waiters at the farm's size
 - [wave-accounting](wave-accounting.md): Where a render task's device requests, time and CPU go on one machine
 - [workers](workers.md): Several cores for gateways, sites and stores
 - [write-back-failures](write-back-failures.md): Failures of buffered changes
@@ -417,6 +418,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 ## Bugs: servers
 
 - [checkpoints-stop-after-full-disk](bugs/servers/checkpoints-stop-after-full-disk.md): A meta server never wrote a checkpoint again
+- [closing-holders-stall](bugs/servers/closing-holders-stall.md): closing-holders-stall: a leader pauses when holders of very many leases close together
 - [core3-3-damaged-replica-leads](bugs/servers/core3-3-damaged-replica-leads.md): core3-3: a replica that lacks records leads until the upgrade is confirmed
 - [core7-1-waiting-changes-take-repair-slots](bugs/servers/core7-1-waiting-changes-take-repair-slots.md): core7-1: changes that cannot finish took all repair slots
 - [core7-2-creation-in-cell-without-quorum](bugs/servers/core7-2-creation-in-cell-without-quorum.md): core7-2: a volume created in a cell without a quorum kept its name
