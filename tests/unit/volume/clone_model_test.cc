@@ -1,6 +1,7 @@
 // Random changes, snapshots, composite snapshots, reverts, compaction and deletions in a family of clones. Every view
 // must equal its model, on the shard and on a replica, and must name no dead object. In the end no object may be left.
 #include <random>
+#include <ranges>
 
 #include "unit/volume/test_branches.h"
 
