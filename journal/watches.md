@@ -100,8 +100,9 @@ The first four rows compare two builds on the same machine within minutes. The o
 
 ## What is left
 
-- **An append with 1,000 watchers on one gateway has not been shown to take 20 ms.** At a load average of 240 it took 702 ms, and four
-  fifths of the gateway's requests were renewals. Calculated from 0.4's 28 µs per request on a quiet machine, one request per watcher is 28 ms.
+- **An append with 1,000 watchers on one gateway has not been shown to take 20 ms.** At load averages of up to 240 and 274 it took 702 and 596 ms,
+  against 19 and 62 ms with 100 and 400 watchers in the second run. The gateway got half a core and needed about 70 µs per request, so the 5,000
+  renewals per second alone took most of its time. Calculated from 0.4's 28 µs per request on a quiet machine, one request per watcher is 28 ms.
   On the farm a gateway has about 53 of them.
 - **A writer still waits for every reader of a growing file,** so a host that dies each second stalls it for about 70% of the time (73% measured).
   A reader's kernel answers `copy_file_range` and asynchronous reads from its own size, so none can be left out. An overwrite within the size
