@@ -72,8 +72,9 @@ void InheritMarks(LiveVolume& source, Version base, LiveVolume& clone) {
 
 Status CreateClone(LiveShard& shard, const OperationContext& context, const CreateShardCloneCommand& command,
                    VersionHistory version_history) {
-  if (const auto found = shard.FindVolume(command.clone); found.code() != ErrorCode::kVolumeMoved)
+  if (const auto found = shard.FindVolume(command.clone); found.code() != ErrorCode::kVolumeMoved) {
     return found.status();
+  }
   LiveVolume& source = context.volume;
   if (source.header.map.history.ancestors.size() >= kMaxAncestorCount) {
     return MakeError(ErrorCode::kTooLarge,

@@ -198,8 +198,9 @@ class CompositePlanner {
       ancestors_.insert(parent);
     }
     const LinkName link{parent, path.back()};
-    if (!base || !source || base->id() != source->id())
+    if (!base || !source || base->id() != source->id()) {
       ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceEntry(link, base, source));
+    }
     co_return co_await CountTrees(base, source, link);
   }
 

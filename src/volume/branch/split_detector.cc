@@ -61,8 +61,9 @@ Status SplitDetector::CheckAncestorsAreUnmoved(RecordHistory& history, const Com
     const std::optional<Inode> base = ReadRecord<Inode>(history, base_, directory.inode);
     const std::optional<Inode> source = ReadRecord<Inode>(history, source_, directory.inode);
     if (base && source && CountNames(base) == CountNames(source) && base->parent == source->parent &&
-        base->name == source->name)
+        base->name == source->name) {
       continue;
+    }
     return MakeError(ErrorCode::kNotPermitted,
                      "the release would have only a part of transaction {}, which has moved a directory above the "
                      "paths to {:?}; pass --only for its old and its new path",
@@ -119,8 +120,9 @@ Status SplitDetector::CheckHasAllChanges(RecordHistory& history, const Committed
   for (const CommittedDirectory& directory : row.directories) {
     if (paths.size() >= kMaxNamedPaths) break;
     VisitNames(history, directory, row.request_version, [&](const std::string& name, NameState state) {
-      if (state == NameState::kMissing)
+      if (state == NameState::kMissing) {
         paths.insert((directory.path.empty() ? "" : FormatPath(directory.path)) + "/" + name);
+      }
       return paths.size() < kMaxNamedPaths;
     });
   }

@@ -195,8 +195,9 @@ class CloneModel : public TestShard {
         }
         CommitCommand command = MakeCommit();
         command.relocations = {{candidate.inode, candidate.extents, MakeObject(id, tags)}};
-        if (Apply(command)->relocation_results.at(0).ok())
+        if (Apply(command)->relocation_results.at(0).ok()) {
           committed_objects_.insert(command.relocations[0].payload.range.object);
+        }
       }
     }
   }
@@ -232,8 +233,9 @@ class CloneModel : public TestShard {
           paths.emplace_back(DrawFrom(Draw(4) == 0 ? base.tree.inodes : std::as_const(volume.tree.inodes)).first);
       std::erase_if(expected, [&](const auto& entry) { return IsAtOrBelow(entry.first, path); });
       for (const auto& [live_path, node] : live) {
-        if (IsAtOrBelow(live_path, path) || (live.contains(path) && IsAtOrBelow(path, live_path)))
+        if (IsAtOrBelow(live_path, path) || (live.contains(path) && IsAtOrBelow(path, live_path))) {
           expected.emplace(live_path, node);
+        }
       }
     }
     const auto disturb = [&] {
@@ -344,8 +346,9 @@ class CloneModel : public TestShard {
           link_count += S_ISDIR(entry.attributes.mode) ? 1 : 0;
         }
         EXPECT_EQ(attributes.link_count, link_count) << path;
-        if (!path.empty())
+        if (!path.empty()) {
           EXPECT_EQ(reader.RunQuery(LookupQuery{attributes.inode, ".."})->inode, tree.inodes.at(GetParent(path)));
+        }
         continue;
       }
       node.units.resize(attributes.size / kUnitBytes);
