@@ -103,7 +103,7 @@ TEST_F(MapStoreTest, MergesThePendingBlocksOfAnObject) {
   for (const uint32_t offset : {0, 100'000}) {
     PendingObject pending{object};
     pending.blocks.Add(GetBlockRun({object, offset, 1}));
-    maps_->AddPendingObject(pending);
+    maps_->AddPendingObject(kView.volume, pending);
   }
   const std::vector<PendingObject> objects = maps_->ListPendingObjects(kView.volume, std::nullopt, 10);
   ASSERT_EQ(objects.size(), 1);
