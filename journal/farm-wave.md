@@ -117,3 +117,59 @@ suspect is that a batch of commits is answered only when its slowest lease holde
 
 The question for the same cluster: do the changes that followed remove those costs at this size, and are the shared watches, the deferred
 mutations and the query loops right with 120 gateways?
+
+The commands were the same, on another set of machines, which lost about half as much CPU time. So some of the gain is theirs, and these runs
+do not divide the rest by change. All 6,400 hosts reported. 13,484 tasks were verified, with no wrong answer and no error.
+
+| | 820dd316 | 5dc5ab8e |
+|---|---|---|
+| 90% of the machines have finished their first tasks, s | 52.9 | 32.4 |
+| 90% of all tasks are verified; the last, s | 49; 90.3 | 44; 61.7 |
+| The limit for that many tasks, counted as above, s | 8.2 | 10.8, at 11.5 ms per MB |
+| **Time until 90% of the tasks, over the limit** | **6.0** | **4.1** |
+| Tasks/s until the last has ended | 104 | 218 |
+| Cold start: p50, p99, s | 6.4, 30.1 | 4.7, 7.7 |
+| Publish, s | 15.2 | 10.8 |
+| Per task: the hosts' CPU time, ms; packets; MB received | 1,900; 3,470; 41 | 1,440; 2,590; 38 |
+| Sites' bytes per distinct byte | 1.68 | 1.59 |
+| MB that stores and gateways receive per task | 14.8 | 9.6 |
+| False "no data" of a store; timeouts of connections | Over 55,000; 2,100 | 8,962; 2,396 |
+| Hosts that left a server | 2,174 | 583 |
+
+| End of | Half of the hosts | 90% | Half of the machines | 90% | Last | Tail | Main call | Its p50, ms | p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| Both mounts | 2.4 | 3.3 | 3.1 | 3.9 | 5.4 | 1.5 | | | |
+| Small files | 3.7 | 4.9 | 4.5 | 5.7 | 9.9 | 4.2 | `stat` | 0.5 | 39 |
+| Texture headers: the cold start | 4.7 | 6.0 | 5.9 | 6.9 | 12.0 | 5.1 | `read` | 1.9 | 64 |
+| Tiles | 16.9 | 20.9 | 20.9 | 27.0 | 39.7 | 12.7 | `read` | 13 | 71 |
+| Geometry | 17.2 | 21.5 | 21.5 | 28.1 | 41.0 | 12.9 | `read` | 0.03 | 185 |
+| Live cache file | 17.7 | 22.0 | 22.4 | 29.1 | 42.0 | 12.9 | `open` | 126 | 889 |
+| Frame | 22.6 | 27.9 | 28.3 | 31.3 | 44.3 | 13.0 | `write` of 256 KiB | 86 | 604 |
+| Log | 22.6 | 27.9 | 28.6 | 31.6 | 44.4 | 12.8 | `write` | 61 | 310 |
+| Compositor | 25.8 | 29.8 | 29.4 | 32.5 | 45.4 | 12.9 | `read` | 3.3 | 839 |
+
+| Until 32.4 s | Computing | Sending | Waiting for I/O | Idle | Stolen | Disk busy, % of the time | Busiest server thread | MB/s in; out |
+|---|---|---|---|---|---|---|---|---|
+| Hosts | 52: release mounts 30, live mounts 12, tasks 10 | 25 | 14 | 1 | 8 | 11 | | 77; 10 |
+| The last 12 of those | 54 | 19 | 9 | 1 | **18** | 15 | | 52; 7 |
+| Sites | 26 | 35 | 0 | 30 | 8 | 10 | **77** | 4; 178 |
+| Stores and gateways | 28: stores 16, gateways 12 | 32 | 1 | 29 | 10 | 19 | 30 | 48; 74 |
+| Meta servers | 8 | 17 | 0 | 70 | 5 | 10 | 56 at the leader | 2; 3 |
+
+The last machines again lost more time than the others, and moved a third fewer bytes for the same share of their cores.
+
+The small tasks in one directory, with the same kills, made 1,986 tasks/s instead of 1,062: 77,805 in all, with no wrong answer and no error, and
+from all machines. No 5 s after the first had under 1,750. The longest call took 4.2 s instead of 10.0. A write took 180 ms in the median, and a create 478.
+
+### What stands in the way
+
+| Limit | Measurement | Next change |
+|---|---|---|
+| The hosts' cores, most of all for release reads | 640 tiles are 10 of a task's 18 s. Page faults are a seventh of a busy host's samples. Its disk cache writes 33 MB per task. | Read into recycled buffers. Send fewer packets per miss. |
+| Guesses on busy hosts and sites | 29 MB from sites for 18.5 distinct | A rule by the site's utilization was reverted, because no test showed that it acts (dcfc969e). |
+| A site's one loop | 77% of a core, on machines that are 30% idle; page faults are 15% of it | Add workers with 3 cores too. |
+| The leader's loop, at about 2,500 small tasks per second | 77% of a core, although a query loop has started. Each exchange still takes 180 ms, and where it waits is not measured. | The commit pipeline, and a histogram of each wait in the gateway and the leader |
+| Direct writes from hosts without a free core | The false timeouts above | |
+
+**Not measured: `--write-back` under `release exec`.** That wave never started. Its mounts and its directories, which each machine
+creates one after the other, were ready 5 to 27 s after the start, for which about 35 s had been allowed. Nothing shows whether those options slowed them.
