@@ -167,7 +167,7 @@ from all machines. No 5 s after the first had under 1,750. The longest call took
 |---|---|---|
 | The hosts' cores, most of all for release reads | 640 tiles are 10 of a task's 18 s. Page faults are a seventh of a busy host's samples. Its disk cache writes 33 MB per task. | Read into recycled buffers. Send fewer packets per miss. |
 | Guesses on busy hosts and sites | 29 MB from sites for 18.5 distinct | A rule by the site's utilization was reverted, because no test showed that it acts (dcfc969e). |
-| A site's one loop | 77% of a core, on machines that are 30% idle; page faults are 15% of it | Add workers with 3 cores too. |
+| A site's one loop | 77% of a core, on machines that are 30% idle; page faults are 13% of it | Add workers with 3 cores too. |
 | The leader's loop, at about 2,500 small tasks per second | 77% of a core, although a query loop has started. Each exchange still takes 180 ms, and where it waits is not measured. | The commit pipeline, and a histogram of each wait in the gateway and the leader |
 | Direct writes from hosts without a free core | The false timeouts above | |
 
