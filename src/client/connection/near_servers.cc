@@ -22,8 +22,9 @@ struct ProbedServer {
 };
 
 Task<> ProbeServer(RpcClient& rpc_client, ProbedServer& server, bool lists_neighbors, WaitQueue& measured) {
-  // Further probes cannot change the result for a server that is near by any measure.
-  for (size_t index = 0; index < kProbeCount && server.round_trip > kMaxLocalRoundTripTime; ++index) {
+  // A server that is near by any measure still needs one probe without a handshake, because the shortest round trip
+  // sets the limit for the others.
+  for (size_t index = 0; index < kProbeCount && (index < 2 || server.round_trip > kMaxLocalRoundTripTime); ++index) {
     const Duration response_time = co_await MeasureResponseTime(rpc_client, server.address);
     if (response_time >= kProbeTimeout) co_return;
     server.round_trip = std::min(server.round_trip, response_time);
