@@ -16,6 +16,7 @@ and later saves then fail at once until the background write succeeds. `Volatile
 
 **What the rule needed besides.**
 
+- A stall counts only after 2 s. With an `--io-timeout` of 1 ms, an ordinary flush was taken for one, and the volume could not be opened.
 - A mutation has committed before its floor is saved, so its failure is `kOutcomeUnknown`. The save is outside the retry loop, which
   would have blamed the gateway for the local disk.
 - The supervisor's copy of a release floor was stored before the flush, and a successor took it for durable. It is now stored after.

@@ -1,5 +1,7 @@
 #include "client/state/state_file.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "runtime/record_file.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 constexpr Duration kBestEffortTimeout = 2s;
 constexpr Duration kMaxErrorDuration = 2s;
+// A short timeout is meant for the network. A working disk may need longer for one flush.
+constexpr Duration kMinStallTimeout = 2s;
 constexpr Duration kRetryInterval = 250ms;
 // Opening a copy flushes its directory. It is still repeated, so that an idle volume has no descriptors, and a copy
 // that someone has removed is created again.
@@ -62,6 +66,7 @@ uint64_t StateFile::SubmitBytes(std::string bytes, bool needs_both_copies) {
 }
 
 Task<Status> StateFile::WaitForSequence(uint64_t sequence, const uint64_t& copy_sequence, Duration timeout) {
+  if (timeout != Duration::zero()) timeout = std::max(timeout, kMinStallTimeout);
   while (copy_sequence < sequence) {
     const Duration limit = write_error_.ok() ? timeout : kMaxErrorDuration;
     if (limit == Duration::zero()) {

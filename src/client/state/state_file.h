@@ -47,7 +47,7 @@ class StateFile {
   }
 
   // Succeeds once `value` or a later one is durable in both copies. Returns kIoError if writes have failed for 2 s, or
-  // one has taken `timeout`, which is unlimited if zero. Later calls then fail at once, until a write succeeds.
+  // one has taken `timeout` (at least 2 s; unlimited if zero). Later calls then fail at once, until a write succeeds.
   template <typename T>
   Task<Status> Save(const T& value, Duration timeout) {
     return WaitForSequence(SubmitBytes(EncodeToString(value), /*needs_both_copies=*/true), both_copies_sequence_,
