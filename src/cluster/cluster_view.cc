@@ -184,8 +184,9 @@ void ClusterView::State::RegisterHandlers() {
         if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
         ROWAN_CO_RETURN_IF_ERROR(CheckNotRejected());
         // A host that knows only this server still gets the list.
-        if (request.is_probe && hand_over_time)
+        if (request.is_probe && hand_over_time) {
           co_return MakeError(ErrorCode::kUnavailable, "{} is in maintenance", self.name);
+        }
         co_return ListServers(request);
       });
   rpc_server.Register<AnnounceCatalogRequest>(

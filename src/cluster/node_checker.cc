@@ -115,8 +115,9 @@ Task<> NodeChecker::ProbeLinks(NodeCheck& check) {
   for (const NodeId id : ListSuspectedLinks()) {
     if (targets.size() < kMaxSuspectedLinkCount) targets.emplace(id, targets.size() < kMaxLossTestCount);
   }
-  for (const NodeId id : SampleLinkTargets(topology, context_.cluster.self(), check_count_++))
+  for (const NodeId id : SampleLinkTargets(topology, context_.cluster.self(), check_count_++)) {
     targets.emplace(id, false);
+  }
   TaskGroup probes;
   for (const auto& [id, tests_loss] : targets) {
     // The diagnosis takes medians, so many links need few probes each.

@@ -48,8 +48,9 @@ Task<Result<std::vector<ObjectForward>>> ForwardDirectory::CallShard(FindForward
 
 // The clones of a deleted volume still read its objects.
 Task<Result<GroupId>> ForwardDirectory::FindShard(VolumeId id, Duration timeout) {
-  if (const auto found = deleted_volume_shards_.find(id); found != deleted_volume_shards_.end())
+  if (const auto found = deleted_volume_shards_.find(id); found != deleted_volume_shards_.end()) {
     co_return found->second;
+  }
   const Result<VolumeInfo> volume = co_await context_.cluster.FindVolume(id);
   if (volume.ok()) co_return volume->group;
   if (volume.code() != ErrorCode::kStale) co_return volume.status();

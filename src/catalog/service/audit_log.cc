@@ -76,8 +76,9 @@ std::string DescribeRequest(const PublishReleaseRequest& request) {
     description +=
         fmt::format(" {:?}", source.volume_name + (source.snapshot_name.empty() ? "" : "@") + source.snapshot_name);
   }
-  for (const PublishPath& path : request.only_paths)
+  for (const PublishPath& path : request.only_paths) {
     description += fmt::format(" only {:?}", path.volume_name + ":" + path.path);
+  }
   return description;
 }
 

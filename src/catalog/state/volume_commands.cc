@@ -155,8 +155,9 @@ Status ApplyCommand(ApplyContext& context, const CloneVolumeCommand& command) {
   CloneOrigin origin{source.id, command.snapshot_name};
   if (!command.snapshot_name.empty()) ROWAN_RETURN_IF_ERROR(ValidateName("snapshot", command.snapshot_name));
   if (!command.channel_name.empty()) {
-    if (!command.snapshot_name.empty())
+    if (!command.snapshot_name.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "name a snapshot or a release, not both");
+    }
     ROWAN_ASSIGN_OR_RETURN(origin.snapshot,
                            FindReleasedSnapshot(context.state, {command.channel_name, command.release_number}, source));
   }

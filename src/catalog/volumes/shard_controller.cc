@@ -117,8 +117,9 @@ Task<> PurgeVolume(CatalogReplica& replica, VolumeInfo volume) {
     const size_t clone_count = ListClones(replica.state(), volume.id).size();
     co_await DeleteUntilAbsent(replica, DeleteShardVolumeRequest{volume.group, volume.id});
     if (clone_count == 0) break;
-    while (ListClones(replica.state(), volume.id).size() == clone_count)
+    while (ListClones(replica.state(), volume.id).size() == clone_count) {
       co_await replica.runtime().Sleep(kClonePollInterval);
+    }
   }
   std::ignore = co_await replica.ProposeUntilApplied(FinishVolumePurgeCommand{volume.id});
   LogInfo("purged volume {:?}", volume.name);

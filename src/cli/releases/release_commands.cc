@@ -123,8 +123,9 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   if (arguments.is_candidate) ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--candidate"));
   if (arguments.is_partial) {
-    if (arguments.volumes.empty())
+    if (arguments.volumes.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "--only needs at least one VOLUME:PATH");
+    }
     ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--only"));
   }
   PublishReleaseRequest request{.request_id = admin->CreateRequestId(),

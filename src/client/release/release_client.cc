@@ -183,8 +183,9 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   }
 
   void NotifyObserver() const {
-    if (observer_ && (state_.current || !state_.active_releases.empty()))
+    if (observer_ && (state_.current || !state_.active_releases.empty())) {
       observer_(std::max(floor_, state_.current), ListKnownReleases());
+    }
   }
 
   Task<Status> LoadFloor() {

@@ -41,14 +41,16 @@ std::vector<DeferredMutations> DeferBlockedMutations(ShardState& state, LeaseAut
   bool is_held = false;
   for (uint32_t index = 0; index < mutations.size(); ++index) {
     const Mutation& mutation = mutations[index];
-    if (std::exchange(checked_volume, mutation.volume) != mutation.volume)
+    if (std::exchange(checked_volume, mutation.volume) != mutation.volume) {
       is_held = IsVolumeHeld(state, checked_volume);
+    }
     const auto own_keys = all_keys.first(keys.end_indexes[index]).subspan(index > 0 ? keys.end_indexes[index - 1] : 0);
     std::vector<uint64_t> numbers;
     for (const auto& round : leases.StartRevocations(own_keys)) numbers.push_back(round->number);
     for (const auto& round : leases.watches().StartWriteLeaseProbe(mutation)) numbers.push_back(round->number);
-    if (is_held || !numbers.empty())
+    if (is_held || !numbers.empty()) {
       groups[{is_held ? mutation.volume : VolumeId(), std::move(numbers)}].push_back(index);
+    }
   }
   if (groups.empty() || groups.begin()->second.size() == mutations.size()) return {};
 

@@ -71,8 +71,9 @@ Task<Status> TransactionWorker::RunStep(volume::NextCommitStep step) {
 
   ROWAN_CO_ASSIGN_OR_RETURN(std::optional<std::vector<LeaseKey>> keys, co_await ListClaimedKeys(volume, step.root));
   if (!is_notifying && keys) co_return co_await ProposeChange(command, *std::move(keys));
-  if (!is_notifying)
+  if (!is_notifying) {
     co_return (co_await leases_.RunVolumeChange(volume, shard_.ProposeInTerm(term_, command))).status();
+  }
   co_await (keys ? leases_.watches().RevokeForKeys(volume, *keys) : leases_.watches().RevokeVolume(volume));
   co_return co_await ProposeChange(command, ListInodeKeys(volume, step.root));
 }

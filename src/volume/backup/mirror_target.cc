@@ -317,8 +317,9 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   volume.header.last_inode = std::max(volume.header.last_inode, step.last_inode);
   ReplaceImportMarks(volume, step.unfinished_imports);
   PublishStagedChanges(volume);
-  if (context.feature_version >= kFeatureVersion5)
+  if (context.feature_version >= kFeatureVersion5) {
     volume.header.transactions.last_mirrored_version = volume.header.version;
+  }
   if (step.is_last_round) SaveMirroredSettings(volume, step);
   std::vector<std::string> skipped_names = UpdateMirroredSnapshots(context, round, step);
   ReleasePassedVersion(volume, round);

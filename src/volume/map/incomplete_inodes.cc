@@ -36,8 +36,9 @@ void MarkIncompleteInodes(LiveVolume& volume, std::span<const InodeId> inodes) {
     MarkReplacedVersions(volume, id);
   }
   // Clones and composite snapshots cache copies of the replaced versions.
-  if (!volume.header.map.clone_bases.empty() || !volume.header.map.history.composites.empty())
+  if (!volume.header.map.clone_bases.empty() || !volume.header.map.history.composites.empty()) {
     volume.map.cache().Clear();
+  }
 }
 
 }  // namespace rowan::volume

@@ -235,8 +235,9 @@ size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
       work_count += record_count;
     }
   }
-  if (header.map.flattening_cursor && work_count < budget)
+  if (header.map.flattening_cursor && work_count < budget) {
     work_count += FlattenNextRecords(volume, /*is_dry_run=*/true);
+  }
   return work_count;
 }
 

@@ -37,8 +37,9 @@ void RecordPrefetcher::PrefetchForMutations(std::span<const Mutation> mutations)
   }
   PrefetchChunks(/*includes_objects=*/true);
   for (const Mutation& mutation : mutations) {
-    for (const OperationTarget& target : GetProperties(mutation.operation).targets)
+    for (const OperationTarget& target : GetProperties(mutation.operation).targets) {
       AddInode(mutation.volume, target.inode);
+    }
   }
   PrefetchInodes(sizeof(Inode));
   PrefetchNames(mutations);

@@ -76,8 +76,9 @@ void SnapshotLiveVolume(const OperationContext& context) {
   Cached<Usage>& usage = volume.map.Load<Usage>(InodeId());
   Usage live_usage = volume.header.usage;
   live_usage.used_bytes -= volume.header.transactions.used_bytes;
-  if (context.feature_version >= kFeatureVersion5)
+  if (context.feature_version >= kFeatureVersion5) {
     live_usage.estimated_files = volume.header.files_with_estimated_allocation;
+  }
   if (usage.value != live_usage) {
     usage.value = live_usage;
     volume.map.Save(usage);

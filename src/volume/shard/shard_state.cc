@@ -42,8 +42,9 @@ std::unique_ptr<ShardReplica> ShardState::CreateReplica(size_t cache_bytes) {
 void ShardState::RecordStreamedSlices(std::span<const StreamedSlice> slices) {
   for (const StreamedSlice& slice : slices) {
     const auto found = shard_->volumes.find(slice.volume);
-    if (found != shard_->volumes.end())
+    if (found != shard_->volumes.end()) {
       found->second.compaction_hints.streamed_slices.Add(slice.inode, slice.chunk_index);
+    }
   }
 }
 

@@ -151,8 +151,9 @@ void VolumeChecker::AddChunk(const RecordKey& key, Version end_stamp, Chunk chun
     return;
   }
   FinishPreviousVersion(end_stamp && previous_version_ && previous_version_->key == key ? &chunk : nullptr);
-  for (const ChunkExtent& extent : chunk.extents)
+  for (const ChunkExtent& extent : chunk.extents) {
     AddReference(extent.GetSource(history_.lineage()).object, extent.length);
+  }
   if (end_stamp && history_.SharesReferences(end_stamp)) previous_version_ = {.key = key, .chunk = std::move(chunk)};
 }
 
