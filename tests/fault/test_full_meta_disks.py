@@ -68,16 +68,23 @@ def test_deletions_free_disks_that_have_no_headroom(create_limited_cluster):
     verify_files(directory, range(1, 2500, 2))
 
 
-def test_snapshot_arrives_on_a_disk_without_room_for_two_stores(create_limited_cluster):
+@pytest.mark.parametrize("needs_snapshot", [True, False])
+def test_member_catches_up_on_a_disk_without_room_for_two_stores(create_limited_cluster, needs_snapshot):
     cluster, directory, disks = create_limited_cluster(1024 * MIB)
     create_files(directory, range(2500))
     cluster.stop_node("meta-2")
-    # More than the leader retains of its log.
+    # More than the leader retains of its log in memory.
     create_files(directory, range(2500, 3100))
+    if needs_snapshot:
+        # A restart drops the entries that a member keeps on disk for the others.
+        for name in ("meta-0", "meta-1"):
+            cluster.stop_node(name)
+        for name in ("meta-0", "meta-1"):
+            cluster.start_node(name)
     limit_free_space(disks["meta-2"], 140 * MIB)
     cluster.start_node("meta-2")
     cluster.wait_until_healthy(TIMEOUT)
-    assert any("installed a snapshot" in line for line in cluster.read_logs()["meta-2"])
+    assert any("installed a snapshot" in line for line in cluster.read_logs()["meta-2"]) == needs_snapshot
     cluster.kill_nodes("meta-0")
     create_file(directory, "new")
     verify_files(directory, range(0, 3100, 10))

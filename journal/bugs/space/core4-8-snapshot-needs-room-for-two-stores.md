@@ -11,4 +11,4 @@ if the others have committed entries beyond its log. It keeps the log, and so it
 
 **Cost.** Until the transfer ends, that member has no copy of the map in place of an outdated one.
 
-**Test.** `test_snapshot_arrives_on_a_disk_without_room_for_two_stores`.
+**Test.** `test_member_catches_up_on_a_disk_without_room_for_two_stores`.
