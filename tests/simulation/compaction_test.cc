@@ -87,7 +87,28 @@ TEST_F(PeriodicCompactionTest, RotatingSnapshotsKeepTheirContentButNoGarbage) {
   cluster_->RunFor(60s);
   CheckContent();
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
-  const auto objects = Run(cluster_->CallVolume(ListVolumeObjectsRequest{volume_.group, volume_.id}));
+  auto objects = Run(cluster_->CallVolume(ListVolumeObjectsRequest{volume_.group, volume_.id}));
+  ASSERT_THAT(objects, IsOk());
+  uint64_t referenced_bytes = 0;
+  uint64_t stored_bytes = 0;
+  for (const ObjectUsage& object : *objects) {
+    referenced_bytes += object.referenced_bytes;
+    stored_bytes += object.size;
+  }
+  EXPECT_GE(referenced_bytes, stored_bytes * 0.85);
+
+  // Passes skip a volume whose totals prove kMinVolumeUtilization, whichever sparse objects remain at that time. After
+  // a CopyRange the totals prove nothing, so every object must reach kMinObjectUtilization.
+  ASSERT_THAT(Run(client_->volume().Mutate(CopyRange{file_, {0, kBlockBytes}, file_, content_.size()})), IsOk());
+  content_ += content_.substr(0, kBlockBytes);
+  cluster_->RunFor(60s);
+  CheckContent();
+  for (const auto& [pin, expected] : contents) {
+    ViewReader reader(client_->pool(), {volume_.id, pin});
+    CheckContent(reader, expected);
+  }
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+  objects = Run(cluster_->CallVolume(ListVolumeObjectsRequest{volume_.group, volume_.id}));
   ASSERT_THAT(objects, IsOk());
   for (const ObjectUsage& object : *objects) EXPECT_GE(object.referenced_bytes, object.size * 0.8);
 }
