@@ -109,8 +109,19 @@ def test_store_rebuilds_an_index_whose_damage_a_compaction_finds(small_cluster):
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(lambda name: (mount / name).write_bytes(contents[name]), contents))
     cluster.run("gc")
+    index_directory = cluster.get_node_directory("store-0") / "data/objects/index"
+
+    def flush_unless_tables_are_few():
+        if len(list(index_directory.glob("*.sst"))) < 10:
+            return True
+        (mount / "filler").write_bytes(b"x")
+        cluster.run("gc")
+        return False
+
+    # Slow writes leave a dozen tables, and a compaction that has read its inputs would then discard the damage.
+    wait_until(flush_unless_tables_are_few, "no compaction is in progress or about to start", TIMEOUT)
     # The lists of records are near the end of the table, and no lookup reads them.
-    table = max((cluster.get_node_directory("store-0") / "data/objects/index").glob("*.sst"), key=os.path.getsize)
+    table = max(index_directory.glob("*.sst"), key=os.path.getsize)
     with table.open("r+b", buffering=0) as file:
         offset = table.stat().st_size * 80 // 100
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
