@@ -333,6 +333,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB23-position-after-append](bugs/page-cache/KB23-position-after-append.md): The position after O_APPEND was wrong
 - [KB33-sqlite-wal-deadlock](bugs/page-cache/KB33-sqlite-wal-deadlock.md): SQLite in WAL mode deadlocked between two hosts
 - [KB35-append-beside-faults](bugs/page-cache/KB35-append-beside-faults.md): A write hung beside page faults after another host's truncation
+- [late-watched-reads](bugs/page-cache/late-watched-reads.md): late-watched-reads: histories on starved hosts have late copies and mapped reads (open)
 - [mount-1-read-into-mapping](bugs/page-cache/mount-1-read-into-mapping.md): A read into a shared mapping left zero pages
 - [mount-10-append-flag-at-stale-size](bugs/page-cache/mount-10-append-flag-at-stale-size.md): RWF_APPEND wrote at a stale size
 - [mount-11-stale-seek-end](bugs/page-cache/mount-11-stale-seek-end.md): SEEK_END returned an old size
