@@ -15,7 +15,8 @@ constexpr unsigned kMaxRequestsInFlight = 1024;
 
 class KernelRing final : public IoRing {
  public:
-  KernelRing(EventLoop& loop, const io_uring& ring) : ring_(ring), watcher_(loop.Watch(ring_.ring_fd)) {
+  KernelRing(EventLoop& loop, const io_uring& ring, int retained_descriptor)
+      : ring_(ring), retained_descriptor_(retained_descriptor), watcher_(loop.Watch(ring_.ring_fd)) {
     tasks_.Spawn(ProcessCompletions());
   }
 
@@ -45,7 +46,16 @@ class KernelRing final : public IoRing {
     Future<int> result;
   };
 
+  // Not before the first write. The ring's mapping lasts until the process's last thread has ended, and a thread of a
+  // killed mount can wait for a reply from its successor, which would wait for this descriptor.
+  bool RetainDescriptor() {
+    if (!is_descriptor_retained_)
+      is_descriptor_retained_ = io_uring_register_files(&ring_, &retained_descriptor_, 1) == 0;
+    return is_descriptor_retained_;
+  }
+
   Task<int> Submit(int operation, int descriptor, uint64_t offset, BufferList buffers, int flags) {
+    if (operation == IORING_OP_WRITEV && !RetainDescriptor()) co_return 0;
     io_uring_sqe* entry = requests_.size() < kMaxRequestsInFlight ? io_uring_get_sqe(&ring_) : nullptr;
     if (entry == nullptr) co_return 0;
     const uint64_t id = next_id_++;
@@ -82,6 +92,8 @@ class KernelRing final : public IoRing {
   }
 
   io_uring ring_;
+  int retained_descriptor_;
+  bool is_descriptor_retained_ = false;
   std::unique_ptr<DescriptorWatcher> watcher_;
   absl::flat_hash_map<uint64_t, Request> requests_;
   uint64_t next_id_ = 0;
@@ -94,9 +106,7 @@ std::unique_ptr<IoRing> IoRing::Create(EventLoop& loop, int retained_descriptor)
   io_uring ring{};
   io_uring_params parameters{.cq_entries = kMaxRequestsInFlight, .flags = IORING_SETUP_CQSIZE};
   if (io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters) != 0) return nullptr;
-  if (io_uring_register_files(&ring, &retained_descriptor, 1) == 0) return std::make_unique<KernelRing>(loop, ring);
-  io_uring_queue_exit(&ring);
-  return nullptr;
+  return std::make_unique<KernelRing>(loop, ring, retained_descriptor);
 }
 
 }  // namespace rowan

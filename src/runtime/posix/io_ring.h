@@ -12,8 +12,8 @@ namespace rowan {
 
 class IoRing {
  public:
-  // Returns null where io_uring is disabled. The kernel keeps the file of `retained_descriptor` open until the ring's
-  // last request has completed, even if the process is killed.
+  // Returns null where io_uring is disabled. From the first write on, the kernel keeps the file of
+  // `retained_descriptor` open until the ring's last request has completed, even if the process is killed.
   static std::unique_ptr<IoRing> Create(EventLoop& loop, int retained_descriptor);
 
   // Waits for the requests in flight.

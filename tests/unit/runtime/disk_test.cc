@@ -1,6 +1,9 @@
 #include <fcntl.h>
 
 #include <atomic>
+#include <filesystem>
+#include <fstream>
+#include <optional>
 #include <thread>
 
 #include "base/checksum.h"
@@ -190,6 +193,29 @@ TEST_F(DiskTest, WaitsForTheWritesOfAPreviousProcess) {
   });
   RestartRuntime();
   EXPECT_TRUE(has_completed);
+}
+
+// A killed mount's ring outlives it while one of its threads waits for the successor's reply.
+TEST_F(DiskTest, RingRetainsTheWriteLockOnlyAfterAWrite) {
+  const auto count_retained_files = [] {
+    std::optional<int> total_count;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+      std::ifstream fields(entry.path());
+      for (std::string word; fields >> word;) {
+        if (int count = 0; word == "UserFiles:" && fields >> count) total_count = total_count.value_or(0) + count;
+      }
+    }
+    return total_count;
+  };
+  const auto file = CreateFile("page");
+  const Buffer page = Buffer::Copy(std::string(kPageBytes, 'x'));
+  ASSERT_TRUE(RunTask(file->WriteUncachedOnWorker(0, page)).ok());
+  ASSERT_TRUE(RunTask(file->ReadUncached(0, kPageBytes)).ok());
+  const std::optional<int> count_after_read = count_retained_files();
+  ASSERT_TRUE(RunTask(file->WriteUncached(0, page, Durability::kBuffered)).ok());
+  // Without io_uring or direct I/O, neither has a value.
+  EXPECT_EQ(count_after_read.value_or(0), 0);
+  EXPECT_EQ(count_retained_files(), count_after_read ? std::optional(1) : std::nullopt);
 }
 
 using RecordFileTest = PosixFixture;
