@@ -295,6 +295,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator2-1-reused-inode-number](bugs/mounts/operator2-1-reused-inode-number.md): `import` linked a file to the copy of another
 - [read10-7-closed-waiter-takeover](bugs/mounts/read10-7-closed-waiter-takeover.md): A lock waiter whose descriptor was closed kept its lock after a takeover
 - [review-10-thread-limit](bugs/mounts/review-10-thread-limit.md): review-10: a node aborts if it cannot start a thread
+- [ring-keeps-lock](bugs/mounts/ring-keeps-lock.md): ring-keeps-lock: a killed mount's successor never starts (fixed)
 - [stress-13-address-space](bugs/mounts/stress-13-address-space.md): stress-13: a mount crashes under `ulimit -v`, and its crash handler loops
 - [stress-4-many-open-files](bugs/mounts/stress-4-many-open-files.md): stress-4: above 16,384 open files, each call waits for seconds
 - [sync-umount-waits-for-cluster](bugs/mounts/sync-umount-waits-for-cluster.md): Open: `umount` of a block mount waits for a `sync` that waits for the cluster

@@ -168,6 +168,9 @@ print(count)
     counts = [int(process.communicate("\n", 120)[0]) for process in processes]
     assert (client.path / "shots/work/log").read_text().split() == [str(number) for number in range(counts[0])]
     assert sorted(map(int, os.listdir(other))) == list(range(counts[1]))
+    # A ring would keep the state directory locked while a killed server's thread waits for a reply.
+    with open(f"/proc/{client.get_pid()}/maps") as mappings:
+        assert "io_uring" not in mappings.read()
 
 
 def test_failed_attachment_is_repeated_after_an_outage(cluster):

@@ -256,7 +256,9 @@ class PosixFile final : public File {
       if (workers.loop.ChargeInlineIo(length)) co_await workers.loop.Yield();
       filled_size = file->ReadCached(offset, buffer.mutable_span());
       if (filled_size == length) co_return buffer;
-      if (IoRing* ring = workers.GetRing()) {
+      // Reading a file from its start creates no ring, so a live mount, which reads only record files, has none. A
+      // ring retains `write_lock` until the last thread exits, and a killed mount's thread may wait for its successor.
+      if (IoRing* ring = workers.ring || offset > 0 ? workers.GetRing() : nullptr) {
         const Buffer rest = buffer.Slice(filled_size, length - filled_size);
         filled_size += std::max(co_await ring->Read(file->descriptor(), offset + filled_size, rest), 0);
         if (filled_size == length) co_return buffer;
