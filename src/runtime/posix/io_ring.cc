@@ -49,8 +49,9 @@ class KernelRing final : public IoRing {
   // Not before the first write. The ring's mapping lasts until the process's last thread has ended, and a thread of a
   // killed mount can wait for a reply from its successor, which would wait for this descriptor.
   bool RetainDescriptor() {
-    if (!is_descriptor_retained_)
+    if (!is_descriptor_retained_) {
       is_descriptor_retained_ = io_uring_register_files(&ring_, &retained_descriptor_, 1) == 0;
+    }
     return is_descriptor_retained_;
   }
 
