@@ -8,6 +8,11 @@
 #include "base/log.h"
 
 namespace rowan {
+namespace {
+
+constexpr size_t kPaddedSize = 16;
+
+}  // namespace
 
 Result<std::unique_ptr<PidFile>> PidFile::Create(const std::string& path, bool tolerates_full_disk) {
   if (path.empty()) return std::unique_ptr<PidFile>();
@@ -34,7 +39,10 @@ Result<std::unique_ptr<PidFile>> PidFile::Create(const std::string& path, bool t
                      FindOwner(path).value_or(0));
   }
   const std::string text = fmt::format("{}\n", getpid());
-  if (pwrite(file.get(), text.data(), text.size(), 0) < 0 || ftruncate(file.get(), std::ssize(text)) != 0) {
+  // Overwriting needs no free block. Empty lines cover the end of a predecessor's longer id until the truncation.
+  std::string padded_text = text;
+  padded_text.resize(kPaddedSize, '\n');
+  if (pwrite(file.get(), padded_text.data(), kPaddedSize, 0) < 0 || ftruncate(file.get(), std::ssize(text)) != 0) {
     ROWAN_RETURN_IF_ERROR(check_error(errno));
     // A predecessor's id would be worse than none.
     if (ftruncate(file.get(), 0) != 0) return MakeSystemError(errno, context);
