@@ -89,6 +89,7 @@ Task<Result<MutationResult>> Attachment::Commit(Generation generation, Mutation 
 
 Task<Result<std::vector<Attachment::CommitOutcome>>> Attachment::SendBatch(std::vector<QueuedMutation> items,
                                                                            Duration timeout) {
+  queue_waits_.Record(options_.commits.timeout - timeout);
   // A commit has one generation. Items of another, which only a fence brings together, stay kUnavailable.
   const Generation generation = items.front().generation;
   CommitRequest request{.generation = generation};
@@ -138,7 +139,9 @@ Task<Result<std::vector<Attachment::CommitOutcome>>> Attachment::SendMutations(C
 
 Task<> Attachment::ResendMutations(CommitRequest request, TimePoint deadline, bool has_lost_attempt,
                                    DeferredResults futures) {
+  const TimePoint start_time = context_.runtime.Now();
   Result<std::vector<CommitOutcome>> outcomes = co_await SendMutations(std::move(request), deadline, has_lost_attempt);
+  repetition_waits_.RecordSince(start_time, futures.size());
   if (!outcomes.ok()) {
     const Status& error = outcomes.status();
     for (const auto& future : futures) {
@@ -158,10 +161,12 @@ Task<> Attachment::ResendMutations(CommitRequest request, TimePoint deadline, bo
 
 Task<> Attachment::AwaitWatchers(AwaitWatchersRequest request, std::vector<Result<MutationResult>> results,
                                  DeferredResults futures) {
-  const TimePoint expiry_time = context_.runtime.Now() + kLeaseDuration;
+  const TimePoint start_time = context_.runtime.Now();
+  const TimePoint expiry_time = start_time + kLeaseDuration;
   if (!(co_await context_.cluster.GetGroupClient(group_).Call(request, kLeaseDuration)).ok()) {
     co_await context_.runtime.Sleep(std::max(expiry_time - context_.runtime.Now(), Duration::zero()));
   }
+  watcher_waits_.RecordSince(start_time, futures.size());
   for (size_t index = 0; index < futures.size(); ++index) futures[index].Set(std::move(results[index]));
 }
 
@@ -179,8 +184,10 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest& request, Dura
   request.node = context_.cluster.self().id;
   request.object_watermark = state_->GetWatermark(request.generation);
   bool is_own_attempt_lost = false;
+  const TimePoint start_time = context_.runtime.Now();
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await context_.cluster.GetGroupClient(group_).Call(
                                                          request, timeout, &is_own_attempt_lost));
+  const TimePoint response_time = call_waits_.RecordSince(start_time, request.mutations.size());
   has_lost_attempt |= is_own_attempt_lost;
   for (Result<MutationResult>& result : response.mutation_results) {
     // A fence is final for the lost attempt too, which had the same generation.
@@ -202,6 +209,7 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest& request, Dura
   // The host then repeats its mutations through another gateway, which gets the same results.
   if (!response.is_witnessed && !request.mutations.empty()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await context_.cluster.FlushCommitPoint(group_, response.commit_point));
+    flush_waits_.RecordSince(response_time, request.mutations.size());
   }
   co_return response;
 }

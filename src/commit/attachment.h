@@ -13,6 +13,7 @@
 #include "cluster/cluster_view.h"
 #include "commit/generation_state.h"
 #include "rpc/schema/shard.h"
+#include "rpc/wait_histogram.h"
 #include "runtime/batcher.h"
 
 namespace rowan {
@@ -89,6 +90,11 @@ class Attachment {
   const std::shared_ptr<GenerationState> state_;
   const AttachFunction attach_on_main_loop_;
   std::function<LeaseReturn()> take_lease_return_;
+  WaitHistogram queue_waits_{context_.runtime, "commit_queue"};
+  WaitHistogram call_waits_{context_.runtime, "commit_call"};
+  WaitHistogram flush_waits_{context_.runtime, "commit_point_flush"};
+  WaitHistogram repetition_waits_{context_.runtime, "commit_repetition"};
+  WaitHistogram watcher_waits_{context_.runtime, "commit_watchers"};
   // One attach at a time, since each fences the one before.
   Batcher<Empty, Result<Generation>> attaches_;
   Batcher<QueuedMutation, CommitOutcome> current_commits_;

@@ -19,11 +19,15 @@ Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
       group_(group),
       leased_answer_count_(context.runtime.metrics().GetValue("gateway_leased_answers_total")),
       term_poll_count_(context.runtime.metrics().GetValue("gateway_term_polls_total")),
+      batch_timeout_(options.timeout),
       leases_(context.runtime,
               [context, group](LeaseSync sync, Duration timeout) {
                 return context.cluster.GetGroupClient(group).Call(SyncShardLeasesRequest{group, sync}, timeout);
               }),
-      queries_(context.runtime, options, std::bind_front(&Validator::SendQueries, this)) {}
+      queries_(context.runtime, options, [this](std::vector<ViewQuery> queries, Duration timeout) {
+        queue_waits_.Record(batch_timeout_ - timeout);
+        return SendQueries(std::move(queries), timeout);
+      }) {}
 
 Task<Result<VersionedAnswer>> Validator::RunQuery(ViewQuery query) {
   const size_t cost = EstimateAnswerCost(query.query);
@@ -53,9 +57,11 @@ Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryR
 
 Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::vector<ViewQuery> queries,
                                                                           Duration timeout) {
-  const TimePoint deadline = context_.runtime.Now() + timeout;
+  const TimePoint start_time = context_.runtime.Now();
+  const TimePoint deadline = start_time + timeout;
   ValidateRequest request{group_, std::move(queries), leases_.id()};
   Result<ValidateResponse> response = co_await CallLeader(request, deadline);
+  call_waits_.RecordSince(start_time, request.queries.size());
   if (response.code() == ErrorCode::kTooLarge && request.queries.size() > 1) {
     co_return co_await SendInHalves(request.queries, deadline);
   }

@@ -8,6 +8,7 @@
 #include "reader/map_source.h"
 #include "rpc/schema/gateway.h"
 #include "rpc/schema/shard.h"
+#include "rpc/wait_histogram.h"
 #include "runtime/batcher.h"
 
 namespace rowan {
@@ -41,6 +42,9 @@ class Validator final : public MapSource {
   bool allows_term_polls_ = false;
   TimePoint next_term_poll_time_;
   size_t first_polled_follower_index_ = 0;
+  const Duration batch_timeout_;
+  WaitHistogram queue_waits_{context_.runtime, "validation_queue"};
+  WaitHistogram call_waits_{context_.runtime, "validation_call"};
   LeaseRelay leases_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
 };

@@ -33,7 +33,9 @@ Task<Result<MutationResult>> WritePipeline::Apply(const PeerIdentity& peer, Muta
   // It keeps the object from being collected until the commit has an outcome (I13).
   PackedData packed;
   if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
+    const TimePoint start_time = context_.runtime.Now();
     ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await StoreData(peer, request));
+    store_waits_.RecordSince(start_time);
     write->payload = packed.payload;
   }
   Result<MutationResult> result = co_await attachment_.Commit(request.generation, std::move(request.mutation));

@@ -8,6 +8,7 @@
 #include "gateway/upload_table.h"
 #include "lease/lease_relay.h"
 #include "rpc/schema/gateway.h"
+#include "rpc/wait_histogram.h"
 
 namespace rowan {
 
@@ -51,6 +52,7 @@ class WritePipeline {
   BatchGate& short_write_gate_;
   std::map<VolumeId, ObjectPacker> packers_;
   WriteCounters counters_;
+  WaitHistogram store_waits_{context_.runtime, "write_payload"};
   TaskGroup expiries_;
 };
 

@@ -12,7 +12,8 @@ constexpr BatcherOptions kRenewalOptions{
 }  // namespace
 
 LeaseRelay::LeaseRelay(Runtime& runtime, LeaseHolder::Sender send_to_leader)
-    : grantor_(runtime, LeaseGrantor::HolderKind::kClient),
+    : runtime_(runtime),
+      grantor_(runtime, LeaseGrantor::HolderKind::kClient),
       holder_(runtime, std::move(send_to_leader), std::bind_front(&LeaseRelay::StartRevocation, this),
               {.acknowledges_separately = true}),
       renewals_(runtime, kRenewalOptions, std::bind_front(&LeaseRelay::RenewFromLeader, this)) {}
@@ -67,8 +68,15 @@ Task<> LeaseRelay::StartRevocation(std::span<const LeaseRevocation> revocations)
   } else {
     grantor_.Revoke(key);
   }
-  Task<> acknowledgements = rounds.WaitForRounds(rounds.ListRounds({&key, 1}, range));
+  Task<> acknowledgements = WaitForClients(rounds.ListRounds({&key, 1}, range));
   return notice ? FinishNotice(key, notice->session, std::move(acknowledgements)) : std::move(acknowledgements);
+}
+
+Task<> LeaseRelay::WaitForClients(std::vector<RevocationRounds::SharedRound> rounds) {
+  if (rounds.empty()) co_return;
+  const TimePoint start_time = runtime_.Now();
+  co_await grantor_.rounds().WaitForRounds(std::move(rounds));
+  acknowledgement_waits_.RecordSince(start_time);
 }
 
 // The clients that no longer need the watch have returned it with their acknowledgements.

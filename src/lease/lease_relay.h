@@ -4,6 +4,7 @@
 
 #include "lease/lease_grantor.h"
 #include "lease/lease_holder.h"
+#include "rpc/wait_histogram.h"
 #include "runtime/batcher.h"
 
 namespace rowan {
@@ -38,9 +39,12 @@ class LeaseRelay {
  private:
   Task<Result<std::vector<Status>>> RenewFromLeader(std::vector<Empty> waiters, Duration timeout);
   Task<> StartRevocation(std::span<const LeaseRevocation> revocations);
+  Task<> WaitForClients(std::vector<RevocationRounds::SharedRound> rounds);
   Task<> FinishNotice(LeaseKey key, SessionId session, Task<> acknowledgements);
 
+  Runtime& runtime_;
   bool is_closed_ = false;
+  WaitHistogram acknowledgement_waits_{runtime_, "host_acknowledgement"};
   LeaseGrantor grantor_;
   LeaseHolder holder_;
   Batcher<Empty, Status> renewals_;

@@ -7,6 +7,7 @@
 #include "cluster/load_meter.h"
 #include "monitor/metric_set.h"
 #include "node/config_fields.h"
+#include "rpc/wait_histogram.h"
 
 namespace rowan {
 namespace {
@@ -30,7 +31,10 @@ std::vector<std::string> ListProblems(ClusterView& cluster, const NodeReport& re
 }
 
 // A key is NAME or NAME{LABEL="VALUE"}, and is a constant, so it needs no validation.
-void AddRuntimeMetrics(const Metrics::Values& values, MetricSet& metrics) {
+void AddRuntimeMetrics(Metrics::Values values, MetricSet& metrics) {
+  for (const auto& [stage, counts] : ExtractWaitHistograms(values)) {
+    metrics.AddHistogram("wait_seconds", {{"stage", stage}}, counts);
+  }
   for (const auto& [key, value] : values) {
     const std::vector<std::string> words = absl::StrSplit(key, absl::ByAnyChar("{=\",}"), absl::SkipEmpty());
     MetricSet::Labels labels;

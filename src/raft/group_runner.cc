@@ -106,6 +106,7 @@ void GroupRunner::RunStep() {
   }
   if (output.needs_write) write_needed_.NotifyAll();
   StartWitnessTasks(output);
+  RecordCommitTimes(output.commit_index);
   ApplyCommitted(output.commit_index);
   if (!state_->cache.status().ok()) return Fail(state_->cache.status());
   PublishLeadership();
@@ -116,6 +117,14 @@ void GroupRunner::RunStep() {
   }
   for (GroupMember& receiver : output.snapshot_receivers) {
     snapshot_senders_.Spawn(CatchUpFollower(std::move(receiver)));
+  }
+}
+
+void GroupRunner::RecordCommitTimes(LogIndex commit_index) {
+  for (; committed_proposal_count_ < proposals_.size(); ++committed_proposal_count_) {
+    Proposal& proposal = proposals_[committed_proposal_count_];
+    if (proposal.position.index > commit_index) break;
+    proposal.commit_time = replication_waits_.RecordSince(proposal.start_time);
   }
 }
 
@@ -134,7 +143,9 @@ void GroupRunner::ApplyCommitted(LogIndex commit_index) {
     ++applied_entry_count_;
     if (!proposals_.empty() && proposals_.front().position == applied) {
       proposals_.front().result.Set(std::move(result));
+      apply_waits_.RecordSince(proposals_.front().commit_time);
       proposals_.pop_front();
+      --committed_proposal_count_;
     }
   }
   if (applied.index < commit_index) ScheduleStep();
@@ -145,6 +156,7 @@ void GroupRunner::ApplyCommitted(LogIndex commit_index) {
 void GroupRunner::PublishLeadership() {
   const Term term = GetLeaderTerm();
   if (std::exchange(published_leader_term_, term) == term) return;
+  committed_proposal_count_ = 0;
   for (const Proposal& proposal : std::exchange(proposals_, {})) {
     proposal.result.Set(MakeError(ErrorCode::kOutcomeUnknown,
                                   "leadership of group {} ended before index {} was applied", config_.id,
@@ -177,6 +189,7 @@ Task<Result<std::any>> GroupRunner::Propose(Buffer command) {
 Task<Status> GroupRunner::ConfirmLeadership() {
   const Term term = GetLeaderTerm();
   if (!term) co_return MakeNotLeaderError();
+  const TimePoint start_time = host_.runtime.Now();
   const LogIndex read_index = core_->commit_index();
   const uint64_t round = core_->replicator().RequestRound();
   ScheduleStep();
@@ -184,6 +197,7 @@ Task<Status> GroupRunner::ConfirmLeadership() {
     co_await read_progressed_.Wait();
     if (GetLeaderTerm() != term) co_return MakeNotLeaderError();
   }
+  round_waits_.RecordSince(start_time);
   co_return Status();
 }
 

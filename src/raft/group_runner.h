@@ -18,6 +18,7 @@
 #include "raft/raft_host.h"
 #include "raft/segmented_log.h"
 #include "raft/snapshot_transfer.h"
+#include "rpc/wait_histogram.h"
 #include "runtime/space_reserve.h"
 #include "runtime/synchronization.h"
 
@@ -90,6 +91,7 @@ class GroupRunner : public RaftGroup {
     LogPosition position;
     TimePoint start_time;
     Future<Result<std::any>> result;
+    TimePoint commit_time;
   };
 
   std::string GetDirectory() const { return fmt::format("raft/{}", config_.id); }
@@ -100,6 +102,7 @@ class GroupRunner : public RaftGroup {
   void ScheduleStep();
   Task<> RunSteps();
   void RunStep();
+  void RecordCommitTimes(LogIndex commit_index);
   void ApplyCommitted(LogIndex commit_index);
   void PublishLeadership();
   Task<> PrepareTransfer();
@@ -172,8 +175,13 @@ class GroupRunner : public RaftGroup {
   Term published_leader_term_;
   uint64_t confirmed_round_ = 0;
   std::deque<Proposal> proposals_;
+  size_t committed_proposal_count_ = 0;  // The first ones, which have a `commit_time`.
   uint64_t& applied_entry_count_;
   uint64_t& log_write_count_;
+  WaitHistogram log_write_waits_{host_.runtime, "raft_log_write"};
+  WaitHistogram replication_waits_{host_.runtime, "raft_replication"};
+  WaitHistogram apply_waits_{host_.runtime, "raft_apply"};
+  WaitHistogram round_waits_{host_.runtime, "raft_quorum_round"};
 
   // Records are preloaded until then.
   TimePoint disk_use_end_time_;

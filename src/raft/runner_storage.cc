@@ -128,6 +128,7 @@ Task<> GroupRunner::WriteLog() {
     if (core_->is_leader()) co_await host_.runtime.Yield();
     if (!is_running()) break;
     LogBatch batch = core_->BeginWrite();
+    const TimePoint start_time = host_.runtime.Now();
     Status status = co_await log_->Write(batch);
     // The member keeps its role on a full disk, so that reads continue.
     while (status.code == ErrorCode::kNoSpace && is_running()) {
@@ -138,6 +139,7 @@ Task<> GroupRunner::WriteLog() {
     }
     if (!status.ok() || !is_running()) co_return Fail({ErrorCode::kIoError, status.ToString()});
     ++log_write_count_;
+    log_write_waits_.RecordSince(start_time);
     core_->CompleteWrite();
     RunStep();
   }

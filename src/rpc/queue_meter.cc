@@ -23,7 +23,7 @@ void QueueMeter::RecordArrival(TimePoint now) {
 
 Task<> QueueMeter::SampleLoopDelay(TimePoint start_time) {
   co_await runtime_.Yield();
-  window_.loop_delay_sum += runtime_.Now() - start_time;
+  window_.loop_delay_sum += loop_delays_.RecordSince(start_time) - start_time;
   ++window_.loop_sample_count;
 }
 

@@ -2,6 +2,7 @@
 // whose admission follows it (rpc/concurrency_limit.h). A wait for the network or for another node is not included.
 #pragma once
 
+#include "rpc/wait_histogram.h"
 #include "runtime/runtime.h"
 
 namespace rowan {
@@ -47,6 +48,7 @@ class QueueMeter {
   double min_utilization_ = 0;
   size_t unsampled_request_count_ = 0;
   TimePoint next_sample_time_;
+  WaitHistogram loop_delays_{runtime_, "event_loop"};
   TaskGroup sampling_;
 };
 

@@ -172,6 +172,7 @@ void ServerChannel::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint no
   request.ticket = queue_.Acquire(*this, kRequestCost + waiting.byte_count, now);
   Duration& recent_wait = channel_.context_.recent_admission_waits[static_cast<size_t>(SelectLane(waiting.byte_count))];
   recent_wait += (now - waiting.arrival_time - recent_wait) / 16;
+  channel_.context_.admission_waits.Record(now - waiting.arrival_time);
   const uint32_t previous_user_id = std::exchange(current_task_user_id, request.header.user_id);
   channel_.StartRequest(request, std::move(waiting.body));
   current_task_user_id = previous_user_id;

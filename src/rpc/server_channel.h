@@ -13,6 +13,7 @@
 #include "rpc/queue_meter.h"
 #include "rpc/rpc_server.h"
 #include "rpc/slow_link.h"
+#include "rpc/wait_histogram.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -61,6 +62,7 @@ struct ServerContext {
   // Moving averages, by Lane.
   std::array<Duration, kLaneCount> recent_admission_waits{};
   uint64_t& waiting_request_count = runtime.metrics().GetValue("rpc_requests_waiting");
+  WaitHistogram admission_waits{runtime, "admission"};
 };
 
 class ServerChannel final : public internal::ListHook, private Link::Owner {

@@ -3,12 +3,14 @@
 import contextlib
 import itertools
 import json
+import math
 import os
 import re
 import shutil
 import socket
 import subprocess
 import threading
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -19,6 +21,7 @@ from harness import wait_until
 from harness.processes import ROWAN_BINARY
 from monitoring_support import fetch, fetch_metrics
 from mount_support import start_python
+from wait_report import read_waits
 
 ALERTS_PATH = Path(__file__).resolve().parents[2] / "deploy/alerts.yml"
 MIB = 1 << 20
@@ -103,6 +106,12 @@ def test_node_metrics_count_requests_and_cover_alert_rules(cluster, dashboard, c
         assert write_count == metrics['rowan_request_duration_seconds_bucket{operation="write",le="+Inf"}']
         mutation_count = metrics['rowan_rpc_requests_total{method="Mutate"}']
         assert metrics["rowan_gateway_writes_total"] <= write_count <= mutation_count
+    addresses = [url.split("/")[2] for url in urls.values()]
+    counts = {stage: count for (stage, bound), count in sum(map(read_waits, addresses), Counter()).items()
+              if bound == math.inf}
+    assert counts["write_payload"] >= sum(metrics["rowan_gateway_writes_total"] for metrics in gateways) > 0
+    assert all(counts[stage] > 0 for stage in ("admission", "commit_queue", "commit_call", "leader_commit",
+                                               "raft_replication", "raft_apply", "validation_call"))
     wait_until(lambda: fetch_metrics(dashboard.url).get('rowan_channel_current_release{channel="assets"}') == 1)
     names = {series.split("{")[0] for url in (dashboard.url, *urls.values()) for series in fetch_metrics(url)}
     assert set(re.findall(r"rowan_\w+", ALERTS_PATH.read_text())) <= names

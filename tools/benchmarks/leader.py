@@ -11,13 +11,14 @@ import signal
 import subprocess
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
 from benchmarks.standard import start_cluster
 from harness import Cluster
 from harness.processes import ROWAN_BINARY
+from wait_report import format_waits, read_waits
 
 # The farm's peak: queries per second, mutations per second, and the cycle of mutations (see leader_benchmark.cc).
 PHASES = {
@@ -48,8 +49,11 @@ def describe_threads(before: dict[str, float], after: dict[str, float], seconds:
                      for name, value in used.items() if value / seconds >= 0.01)
 
 
-def run_phase(driver: "subprocess.Popen[str]", pids: dict[str, int], name: str, phase: dict[str, Any]) -> None:
+def run_phase(driver: "subprocess.Popen[str]", pids: dict[str, int], http_address: str | None, name: str,
+              phase: dict[str, Any]) -> None:
+    """With the leader's `http_address`, it also prints where the requests have waited."""
     assert driver.stdin and driver.stdout
+    initial_waits = read_waits(http_address) if http_address else Counter()
     initial_seconds = {role: read_thread_seconds(pid) for role, pid in pids.items()}
     start_time = time.monotonic()
     print(json.dumps(phase), file=driver.stdin, flush=True)
@@ -67,6 +71,8 @@ def run_phase(driver: "subprocess.Popen[str]", pids: dict[str, int], name: str, 
     for role, pid in pids.items():
         threads = describe_threads(initial_seconds[role], read_thread_seconds(pid), seconds, operation_count)
         print(f"  {role}: {threads}", flush=True)
+    if http_address:
+        print(format_waits(read_waits(http_address) - initial_waits, seconds), flush=True)
 
 
 def get_term(cluster: Cluster, shard: str) -> int:
@@ -79,13 +85,14 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
     leader = cluster.get_leader("show")
     follower = next(name for name in cluster.list_nodes("meta") if name != leader)
     pids = {"leader": cluster.get_pid(leader), "follower": cluster.get_pid(follower)}
+    addresses = {node["name"]: node.get("http_address") for node in cluster.try_json("status")["nodes"]}
     initial_term = get_term(cluster, shard)
     command = [arguments.program, cluster.config, shard.removeprefix("shard-"), volume["id"], arguments.threads,
                arguments.gateways, arguments.files]
     with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as driver:
         for name in ["fill", *arguments.phases]:
             query_rate, mutation_rate, mutations = PHASES.get(name, (0, 0, ""))
-            run_phase(driver, pids, name, {
+            run_phase(driver, pids, addresses[leader] if arguments.waits else None, name, {
                 "seconds": arguments.duration, "query_rate": query_rate * arguments.load,
                 "mutation_rate": mutation_rate * arguments.load, "query_batch": arguments.query_batch,
                 "commit_batch": arguments.commit_batch, "mutations": mutations, "skew": arguments.skew,
@@ -109,6 +116,7 @@ def main() -> None:
     parser.add_argument("--commit-batch", type=int, default=32)
     parser.add_argument("--leases", action="store_true", help="the gateways hold leases, but still send every query")
     parser.add_argument("--snapshots", action="store_true", help="take a snapshot after each phase")
+    parser.add_argument("--waits", action="store_true", help="print where the requests wait at the leader")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the nodes")
     parser.add_argument("--program", default=Path(ROWAN_BINARY).parent / "tests/leader_benchmark")
     arguments = parser.parse_args()
@@ -117,7 +125,8 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # Polling would count as work. The objects do not exist, so they cannot be recoded.
     # `max_workers` is the default of a meta server that has 16 cores to itself.
-    settings = {"cache_size": "8G", "polling": "false", "meta.recoding_age": "10h", "max_workers": "8"}
+    settings = {"cache_size": "8G", "polling": "false", "meta.recoding_age": "10h", "max_workers": "8",
+                "http_address": "127.0.0.1:0"}
     settings.update(setting.split("=", 1) for setting in arguments.set)
     options = [f"--set={key}={value}" for key, value in settings.items()]
     with start_cluster("--stores", "3", "--gateways", "1", "--sites", "0", *options) as cluster:

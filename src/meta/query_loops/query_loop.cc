@@ -53,9 +53,14 @@ QueryLoop::QueryLoop(NodeContext context, GroupId group, Remote<ReplicaService> 
 
 Task<Result<CommitResponse>> QueryLoop::HandleCommit(const PeerIdentity& peer, CommitRequest request) {
   RecordRequest();
-  return service_.Call(context_.runtime, [peer, request = std::move(request)](ReplicaService& service) mutable {
-    return service.shard_service().HandleCommit(peer, std::move(request));
-  });
+  const TimePoint start_time = last_request_time_;
+  const size_t mutation_count = request.mutations.size();
+  Result<CommitResponse> response =
+      co_await service_.Call(context_.runtime, [peer, request = std::move(request)](ReplicaService& service) mutable {
+        return service.shard_service().HandleCommit(peer, std::move(request));
+      });
+  commit_waits_.RecordSince(start_time, mutation_count);
+  co_return response;
 }
 
 Task<Result<ValidateResponse>> QueryLoop::ForwardValidation(PeerIdentity peer, ValidateRequest request) {
@@ -96,7 +101,9 @@ Task<Result<ValidateResponse>> QueryLoop::HandleValidate(const PeerIdentity& pee
   std::vector<uint32_t> leased_indexes;
   leased_indexes.reserve(validation.lease_candidates.size());
   for (const LeaseCandidate& candidate : validation.lease_candidates) leased_indexes.push_back(candidate.answer_index);
+  const TimePoint read_time = context_.runtime.Now();
   const Result<ConfirmedValidation> confirmed = co_await confirmations_.Submit(std::move(validation));
+  confirmation_waits_.RecordSince(read_time, request.queries.size() - unanswered_indexes.size());
   co_await forwarding.Join();
   ROWAN_CO_RETURN_IF_ERROR(confirmed);
   SetTicket(confirmed->next_ticket);

@@ -8,6 +8,7 @@
 #include "meta/shard/batch_pacer.h"
 #include "meta/shard/shard_options.h"
 #include "rpc/schema/shard.h"
+#include "rpc/wait_histogram.h"
 #include "runtime/batcher.h"
 
 namespace rowan {
@@ -46,6 +47,8 @@ class QueryLoop final : public Worker {
   TimePoint last_validation_time_ = TimePoint::min();
   uint64_t& replica_answer_count_;
   uint64_t& forwarded_query_count_;
+  WaitHistogram commit_waits_{context_.runtime, "query_loop_commit"};
+  WaitHistogram confirmation_waits_{context_.runtime, "query_loop_confirmation"};
   Batcher<ReplicaValidation, Result<ConfirmedValidation>> confirmations_;
   TaskGroup following_;
 };

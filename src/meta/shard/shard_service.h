@@ -15,6 +15,7 @@
 #include "meta/snapshots/backup_worker.h"
 #include "meta/snapshots/transaction_worker.h"
 #include "meta/snapshots/volume_drains.h"
+#include "rpc/wait_histogram.h"
 
 namespace rowan {
 
@@ -75,7 +76,7 @@ class ShardService {
   Task<Result<typename Command::Response>> ProposeCut(Command command, InodeId inode);
   // Proposes `command` without the mutations that a cut or a drain defers. The response has a result for each of them
   // too.
-  Task<Result<CommitResponse>> ProposeCommit(Term term, CommitCommand command);
+  Task<Result<CommitResponse>> ProposeCommit(Term term, CommitCommand command, TimePoint arrival_time);
   // Proposes the command for `request` in the way that its type needs. Requires leadership.
   template <typename Request, typename Command>
   Task<Result<typename Request::Response>> ProposeRequest(Request request);
@@ -113,6 +114,9 @@ class ShardService {
   VolumeNameService volume_name_service_{context_.rpc_server, shard_};
   MapCheckService map_check_service_{context_, shard_};
   std::optional<ReplicaComparer> replica_comparer_;  // While the shard leads, even if it does not serve yet.
+  WaitHistogram revocation_waits_{context_.runtime, "leader_revocation"};
+  WaitHistogram commit_waits_{context_.runtime, "leader_commit"};
+  WaitHistogram validation_waits_{context_.runtime, "leader_validation"};
   std::unique_ptr<Leadership> leadership_;
   TaskGroup tasks_;
 };

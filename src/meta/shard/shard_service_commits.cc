@@ -30,9 +30,10 @@ std::vector<RevocationRounds::SharedRound> StartWriteLeaseProbes(WatchTable& wat
 
 }  // namespace
 
-Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitCommand command) {
+Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitCommand command, TimePoint arrival_time) {
   if (!IsLeading() || leadership_->term != term) co_return shard_.group().MakeNotLeaderError();
   std::vector<Mutation>& mutations = command.mutations;
+  revocation_waits_.RecordSince(arrival_time, mutations.size());
   std::vector<std::pair<size_t, Status>> refusals;
   VolumeDrains::CommitTime commit_time;
   const absl::Cleanup set_commit_time = [&commit_time, &runtime = context_.runtime] {
@@ -60,6 +61,7 @@ Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitComman
 
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {
   const GroupId group = request.group;
+  const TimePoint arrival_time = context_.runtime.Now();
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   // A removed gateway is no observer (I15), and may not know of its removal.
   const auto& nodes = context_.cluster.topology().nodes;
@@ -93,9 +95,10 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
     ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   }
   if (are_keys_outdated) keys = ListMutationKeys(shard_.state(), request.mutations);
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
-                            co_await leases->RunCommit(list_keys, std::move(keys.all),
-                                                       ProposeCommit(term, ConvertFields<CommitCommand>(request))));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      CommitResponse response,
+      co_await leases->RunCommit(list_keys, std::move(keys.all),
+                                 ProposeCommit(term, ConvertFields<CommitCommand>(request), arrival_time)));
   if (CheckLeadership(group).ok()) {
     leadership_->transaction_worker.HandleMutations(request.mutations);
     leadership_->lock_queues.HandleMutations(request.mutations, response.mutation_results);
@@ -124,6 +127,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   }
   RestoreBlockedMutations(std::move(blocked), response);
   if (!response.deferred.empty()) response.term = term;
+  commit_waits_.RecordSince(arrival_time, response.mutation_results.size());
   co_return response;
 }
 

@@ -46,6 +46,7 @@ bool LeaseAnswers(ShardState& state, LeaseAuthority& leases, LeaseHolderId holde
 Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& peer, ValidateRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   const Term term = leadership_->term;
+  const TimePoint arrival_time = context_.runtime.Now();
   if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
   ValidateResponse response;
   ROWAN_CO_RETURN_IF_ERROR(co_await AnswerQueries(shard_, request.queries, response.answers));
@@ -62,7 +63,8 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
   }
   if (request.polls_followers) response.expected_term_reports = shard_.group().ListExpectedTermReports();
   response.commit_point = shard_.GetCommitPoint();
-  response.batch_interval = leadership.pacer.RecordBatch(context_.runtime.Now());
+  response.batch_interval =
+      leadership.pacer.RecordBatch(validation_waits_.RecordSince(arrival_time, request.queries.size()));
   response.allows_term_polls = leadership.pacer.IsLightlyLoaded();
   co_return response;
 }
