@@ -492,6 +492,8 @@ struct Mutation {
   // Adds a shared watch (WatchInodeQuery) on the created file to the requested leases: on its content if true. Feature
   // version 5.
   std::optional<bool> watch_includes_content;
+  // Set by the gateway for a path grant: the operation uses nothing outside this directory. Feature version 5.
+  InodeId tree_root;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

@@ -261,6 +261,10 @@ struct ViewQuery {
   // The highest version of the volume that the client has seen. A live view below it is kUnavailable (I7).
   Version floor;
   Query query;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // Set by the gateway for a path grant: the answer shows nothing outside this directory. Feature version 5.
+  InodeId tree_root;
 };
 
 struct VersionedAnswer {

@@ -83,6 +83,10 @@ struct Grant {
   bool may_snapshot = false;  // A volume: create snapshots, and delete and restore the client's own.
   bool may_publish = false;   // A channel: publish, roll back and cancel.
   bool may_mirror = false;    // A volume: send and receive mirror rounds. Needs feature version 3.
+  // A *path grant* confines its client to the directory `tree_root` of the volume `tree_volume`. Its `target_name` is
+  // VOLUME:/PATH, which covers no volume for a program that drops these fields. Feature version 5.
+  VolumeId tree_volume;
+  InodeId tree_root;
 };
 
 struct Topology {
@@ -121,6 +125,9 @@ struct VolumeInfo {
   LogIndex last_deletion_index;  // Of a restored volume (volume_name.h). Feature version 4.
   // Only a gateway's DescribeVolume sets it: the name may be reused at any time, so the kernel must not cache it.
   bool is_name_uncacheable = false;
+  // Set as `is_root_squashed` is, for a path grant: its directory, and the path that this had when it was granted.
+  InodeId tree_root;
+  std::string tree_path;
 };
 
 struct FilledEpoch {
