@@ -43,7 +43,7 @@ add_layer(rpc EXCLUDE src/rpc/schema/ DEPENDS schema)
 add_layer(simulator DEPENDS runtime)
 
 add_layer(cluster DEPENDS rpc)
-add_layer(lease DEPENDS schema)
+add_layer(lease DEPENDS rpc)
 add_layer(raft DEPENDS rpc)
 add_layer(volume DEPENDS schema)
 add_layer(payload DEPENDS schema)
