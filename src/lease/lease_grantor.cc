@@ -140,6 +140,7 @@ void LeaseGrantor::RevokeAllKeys() {
   for (auto& [id, holder] : holders_) {
     if (!std::exchange(holder.keys, {}).empty()) SendRevocation(holder, round);
   }
+  removed_holders_.clear();
   key_tables_ = {};
   scopes_.clear();
   lease_count_ = 0;
@@ -272,10 +273,29 @@ void LeaseGrantor::RemoveAllHolders() {
 void LeaseGrantor::RemoveHolder(LeaseHolderId id) {
   const auto found = holders_.find(id);
   Holder& holder = found->second;
-  while (!holder.keys.empty()) RemoveLease(holder, holder.keys.rbegin()->first);
   EndSlots(holder, 0, UINT64_MAX);
   holder.revoked.NotifyAll();
-  holders_.erase(found);
+  holder.expiry_time = TimePoint::min();
+  removed_holders_.push_back(holders_.extract(found));
+  FreeRemovedLeases();
+  if (freeing_.size() == 0) freeing_.Spawn(FreeRemovedLeasesInSteps());
+}
+
+void LeaseGrantor::FreeRemovedLeases() {
+  for (; !removed_holders_.empty(); removed_holders_.pop_front()) {
+    for (Holder& holder = removed_holders_.front().mapped(); !holder.keys.empty(); ++freed_lease_count_) {
+      if (freed_lease_count_ == kRevocationsPerStep) return;
+      RemoveLease(holder, holder.keys.rbegin()->first);
+    }
+  }
+}
+
+Task<> LeaseGrantor::FreeRemovedLeasesInSteps() {
+  while (freed_lease_count_ > 0) {
+    co_await runtime_.Yield();
+    freed_lease_count_ = 0;
+    FreeRemovedLeases();
+  }
 }
 
 }  // namespace rowan

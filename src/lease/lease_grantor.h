@@ -98,11 +98,16 @@ class LeaseGrantor {
   static void ForgetDeliveredKeys(Holder& holder, uint64_t received_count);
   static LeaseUpdate MakeUpdate(Holder& holder, uint64_t received_count);
   void RemoveHolder(LeaseHolderId id);
+  void FreeRemovedLeases();
+  Task<> FreeRemovedLeasesInSteps();
 
   Runtime& runtime_;
   const HolderKind holder_kind_;
   const size_t max_lease_count_;
   std::map<LeaseHolderId, Holder> holders_;
+  // Removed holders whose leases are not freed yet. Those count as in use, but no revocation waits for them.
+  std::deque<std::map<LeaseHolderId, Holder>::node_type> removed_holders_;
+  size_t freed_lease_count_ = 0;  // In this turn of the loop.
   std::array<KeyTable, kKeyTableCount> key_tables_;
   std::map<LeaseKey, absl::btree_set<LeaseKey>> scopes_;
   size_t lease_count_ = 0;
@@ -111,6 +116,7 @@ class LeaseGrantor {
   uint64_t& grant_count_;
   uint64_t& revocation_count_;
   uint64_t& notice_count_;
+  TaskGroup freeing_;
 };
 
 }  // namespace rowan
