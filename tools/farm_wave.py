@@ -1,11 +1,14 @@
 #!/usr/bin/python3
-"""Runs the render wave on many machines, on Rowan or MooseFS. Each step acts on this machine alone.
+"""Runs the render wave, on Rowan or MooseFS, and the peak load on many machines. Each step acts on this machine alone.
 
   init     once: writes DIRECTORY from the machines' addresses; copy it to every machine
-  serve    on every machine: starts its servers in the background
+  serve    on every machine: starts its servers in the background, also again after a power loss
   prepare  on the first host, before each wave: writes the asset version that the wave will publish
   mount    optional, on every host: starts the mounts of the next `run` all at once, which otherwise starts its own
   run      on every machine, with one --start-at: prints its report, for tools/merge_wave_reports.py
+  prefill  on the first host, after `prepare`: writes the volume of the peak load
+  load     on every machine, with one --start-at: runs the peak load, and prints a report as `run` does
+  verify   on every host, with the --start-at of the last `load`: checks that no acknowledged write is lost
   programs on one host, after `prepare`: prints the seconds of the workloads of tools/benchmark.py programs
   local    as root: all steps on this machine, with a tenth of a farm slice's hosts and of its servers' bandwidth
 """
@@ -27,8 +30,11 @@ from typing import Any
 from benchmarks.programs import WORKLOADS, Programs, create_user_directory
 from harness import ROWAN_BINARY, CommandError
 from harness.farm import CachedMooseFsMachine, Layout, Machine, MooseFsMachine, RowanMachine
+from harness.farm_load import WARMUP_SECONDS, get_load_command, prefill_volume, verify_volume
+from harness.farm_release import observe_releases, publish_during_transactions
 from harness.local_farm import LocalFarm, RoleSize, Variant
 from harness.machine_counters import MachineCounters
+from harness.node_metrics import fetch_metrics, subtract_metrics
 from harness.processes import find_rowan_processes
 from harness.wave_shapes import SHAPES, merge_options
 from merge_wave_reports import format_report, merge_reports
@@ -68,17 +74,21 @@ def parse_arguments() -> argparse.Namespace:
     steps = parser.add_subparsers(dest="step", required=True)
     init, serve, prepare, mount, run, programs = map(steps.add_parser,
                                                      ("init", "serve", "prepare", "mount", "run", "programs"))
+    prefill, load, verify = map(steps.add_parser, ("prefill", "load", "verify"))
     declare_local_arguments(local := steps.add_parser("local"))
-    for step in (init, serve, prepare, mount, run, programs):
+    machine_steps = (serve, prepare, mount, run, programs, prefill, load, verify)
+    for step in (init, *machine_steps):
         step.add_argument("directory", type=Path, metavar="DIRECTORY")
     for role in ("meta", "stores", "gateways", "hosts"):
         init.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS",
                           help="" if role == "hosts" else "a repeated address runs several")
     init.add_argument("--sites", nargs="+", metavar="ADDRESS", help="(default: --gateways)")
+    init.add_argument("--racks", type=int, default=0, metavar="COUNT",
+                      help="failure domains, among which the servers' machines take turns (default: one per machine)")
     init.add_argument("--port", type=int, default=7100, help="the first of each machine's ports (default: 7100)")
     init.add_argument("--program", default=str(ROWAN_BINARY), help="the build under test (default: $ROWAN_BINARY)")
     init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Rowan's nodes")
-    for step in (serve, prepare, mount, run, programs):
+    for step in machine_steps:
         step.add_argument("address", metavar="ADDRESS", help="of this machine, as given to init")
         step.add_argument("--system", choices=SYSTEMS, default="rowan",
                           help="moosefs-cached uses the servers of moosefs, with hour-long asset caches")
@@ -87,24 +97,35 @@ def parse_arguments() -> argparse.Namespace:
     for step in (prepare, mount, run, local):
         step.add_argument("--shape", choices=SHAPES, default="one-shot", help="(default: one-shot) " + "; ".join(
             f"{name}: {shape.description}" for name, shape in SHAPES.items()))
-    for step in (run, local):
+    for step in (run, load, local):
         step.add_argument("--duration", type=int, default=30, metavar="SECONDS", help="(default: 30)")
         step.add_argument("--overrun", type=int, default=5, metavar="SECONDS",
                           help="how much longer machines are measured, while the last tasks finish (default: 5)")
+    for step in (run, local):
         step.add_argument("--tasks-per-host", type=int, default=1, metavar="COUNT", help="(default: 1)")
-    run.add_argument("--start-at", type=int, required=True, metavar="UNIX_SECONDS")
-    for step in (mount, run, local):
+    for step in (run, load, verify):
+        step.add_argument("--start-at", type=int, required=True, metavar="UNIX_SECONDS")
+    run.add_argument("--check-release", action="store_true",
+                     help="publish beside transactions, and record when each host resolves the release")
+    load.add_argument("--rate", type=int, required=True, metavar="COUNT",
+                      help=f"operations per second of all hosts together, from {WARMUP_SECONDS} s before --start-at")
+    for step in (mount, run, load, local):
         step.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT",
-                          help="each has its own mounts; --release-options may contain its {address} and {index}")
+                          help="each has its own mounts or session; --release-options may contain its {address} and "
+                               "{index}")
+    for step in (mount, run, local):
         step.add_argument("--no-compositor-mounts", action="store_true",
                           help="read a host's frames through the shot mount of the machine's next host")
-    run.add_argument("--fault", choices=FAULTS,
-                     help="of Rowan's processes in --state-directory, after a third of the wave")
-    run.add_argument("--in-namespace", action="store_true", help="count the CPU time of this network namespace only")
+    for step in (run, load):
+        step.add_argument("--fault", choices=FAULTS,
+                          help="of Rowan's processes in --state-directory, after a third of --duration")
+        step.add_argument("--in-namespace", action="store_true",
+                          help="count the CPU time of this network namespace only")
     programs.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
     programs.add_argument("--files", type=int, default=800, metavar="COUNT", help="as in tools/benchmark.py programs")
     for name, target, parsers in [("assets", "`rowan bench assets`", [prepare, local]),
                                   ("render", "`rowan bench render`", [run, local]),
+                                  ("load", "`rowan bench load`", [prefill, load]),
                                   ("mount", "the shot mounts", [mount, run, programs, local]),
                                   ("release", "the asset mounts", [mount, run, local])]:
         for step in parsers:
@@ -146,6 +167,18 @@ def acquire_mounts(machine: Machine, arguments: argparse.Namespace) -> Report:
     return mounts
 
 
+def start_benchmark(machine: Machine, command: list[str]) -> "subprocess.Popen[bytes]":
+    process = machine.cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+    machine.cleanup.callback(process.kill)
+    return process
+
+
+def collect_report(process: "subprocess.Popen[bytes]") -> Any:
+    if not (output := process.communicate()[0]):
+        raise CommandError(f"`rowan bench` exited with {process.returncode}")
+    return json.loads(output)
+
+
 def start_wave(machine: Machine, mounts: Report, arguments: argparse.Namespace) -> "subprocess.Popen[bytes]":
     part_index, host_count = machine.layout.hosts.index(machine.address), len(mounts["seconds"])
     shape = SHAPES[arguments.shape]
@@ -153,9 +186,7 @@ def start_wave(machine: Machine, mounts: Report, arguments: argparse.Namespace) 
                "--tasks", host_count * arguments.tasks_per_host, "--wave", arguments.start_at, "--part", part_index,
                "--start-at", arguments.start_at, *merge_options(shape.render, arguments.render_options),
                *mounts["options"]]
-    wave = machine.cleanup.enter_context(subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE))
-    machine.cleanup.callback(wave.kill)
-    return wave
+    return start_benchmark(machine, list(map(str, command)))
 
 
 def inject_fault(machine: Machine, fault: str) -> None:
@@ -196,26 +227,52 @@ def sample_counters(machine: Machine, arguments: argparse.Namespace) -> list[dic
     return [{name: round(value - samples[0][name], 3) for name, value in sample.items()} for sample in samples]
 
 
+def measure_machine(machine: Machine, arguments: argparse.Namespace) -> Report:
+    sleep_until(arguments.start_at - 1)
+    first_metrics = fetch_metrics(machine.get_http_addresses())
+    report = {"roles": machine.layout.list_roles(machine.address), "start_time": arguments.start_at,
+              "address": machine.address, "core_count": os.cpu_count(), "host_machine_count": len(machine.layout.hosts),
+              "samples": sample_counters(machine, arguments)}
+    return report | {"metrics": {name: subtract_metrics(metrics, first_metrics.get(name, {}))
+                                 for name, metrics in fetch_metrics(machine.get_http_addresses()).items()}}
+
+
+def require_rowan(machine: Machine) -> RowanMachine:
+    if not isinstance(machine, RowanMachine):
+        raise ValueError("--check-release and the steps prefill, load and verify need --system rowan")
+    return machine
+
+
 def run_wave(machine: Machine, arguments: argparse.Namespace) -> Report:
     """A machine that is not a host only measures itself. The first host publishes a release during the wave."""
-    report: Report = {"roles": machine.layout.list_roles(machine.address), "start_time": arguments.start_at,
-                      "address": machine.address, "core_count": os.cpu_count()}
-    wave = None
-    if "hosts" in report["roles"]:
-        mounts = acquire_mounts(machine, arguments)
-        report["mount_seconds"] = mounts["seconds"]
-        wave = start_wave(machine, mounts, arguments)
-    with ThreadPoolExecutor() as executor:
-        samples = executor.submit(sample_counters, machine, arguments)
+    if machine.address not in machine.layout.hosts:
+        return measure_machine(machine, arguments)
+    mounts = acquire_mounts(machine, arguments)
+    report: Report = {"mount_seconds": mounts["seconds"]}
+    wave = start_wave(machine, mounts, arguments)
+    observed_directories = [Path(option.removeprefix("--assets=")) for option in mounts["options"]
+                            if option.startswith("--assets=") and arguments.check_release]
+    with ThreadPoolExecutor(1 + len(observed_directories)) as executor:
+        measurement = executor.submit(measure_machine, machine, arguments)
+        observers = [executor.submit(observe_releases, directory, arguments.start_at,
+                                     arguments.start_at + arguments.duration) for directory in observed_directories]
         if machine.address == machine.layout.hosts[0]:
-            report["publish_seconds"] = time_publish(machine, arguments.start_at + arguments.duration / 10)
-        report["samples"] = samples.result()
-    if wave and not arguments.fault:
-        output = wave.communicate()[0]
-        if not output:
-            raise CommandError(f"`rowan bench render` exited with {wave.returncode}")
-        report["wave"] = json.loads(output)
-    return report
+            publish_time = arguments.start_at + arguments.duration / 10
+            if arguments.check_release:
+                report["publish"] = publish_during_transactions(require_rowan(machine), publish_time)
+                report["publish_seconds"] = report["publish"]["activation_end_time"] - publish_time
+            else:
+                report["publish_seconds"] = time_publish(machine, publish_time)
+    report |= measurement.result() | {"release_observers": [observer.result() for observer in observers]}
+    return report if arguments.fault else report | {"wave": collect_report(wave)}
+
+
+def run_load(machine: RowanMachine, arguments: argparse.Namespace) -> Report:
+    if machine.address not in machine.layout.hosts:
+        return measure_machine(machine, arguments)
+    load = start_benchmark(machine, get_load_command(machine, arguments.start_at, arguments.duration, arguments.rate,
+                                                     arguments.hosts_per_machine, arguments.load_options))
+    return measure_machine(machine, arguments) | {"load": collect_report(load)}
 
 
 def run_local_wave(variant: Variant, arguments: argparse.Namespace) -> Report:
@@ -278,8 +335,11 @@ def run_step(arguments: argparse.Namespace) -> None:
         return
     if arguments.step == "init":
         layout = Layout(arguments.meta, arguments.stores, arguments.gateways, arguments.sites or arguments.gateways,
-                        arguments.hosts, arguments.program)
-        layout.save(arguments.directory, arguments.port, arguments.set)
+                        arguments.hosts, arguments.program, arguments.port, arguments.racks)
+        layout.save(arguments.directory, arguments.set)
+        racks = layout.get_racks()
+        for rack in sorted(set(racks.values())) if arguments.racks else []:
+            print(rack, *(address for address in racks if racks[address] == rack))
         return
     with ExitStack() as cleanup:
         machine = SYSTEMS[arguments.system](arguments.directory.resolve(), arguments.address,
@@ -295,6 +355,12 @@ def run_step(arguments: argparse.Namespace) -> None:
         elif arguments.step == "mount":
             (machine.state_directory / MOUNTS_FILE_NAME).write_text(json.dumps(mount_hosts(machine, arguments)))
             cleanup.pop_all()
+        elif arguments.step == "prefill":
+            prefill_volume(require_rowan(machine), arguments.load_options)
+        elif arguments.step == "load":
+            print(json.dumps(run_load(require_rowan(machine), arguments)))
+        elif arguments.step == "verify":
+            verify_volume(require_rowan(machine), arguments.start_at)
         elif arguments.step == "programs":
             print(json.dumps(time_programs(machine, arguments)))
         else:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Merges the reports of one `tools/farm_wave.py run` on many machines, with a time per phase and per system call."""
+"""Merges the reports of one `tools/farm_wave.py run` or `load` on many machines. Empty files are ignored."""
 
 import argparse
 import json
@@ -7,7 +7,10 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from harness.wave_timeline import analyze_cold_wave, format_cold_wave
+import merge_load_reports
+from harness.farm_release import format_release, merge_release_reports
+from harness.node_metrics import format_role_metrics, sum_role_metrics
+from harness.wave_timeline import analyze_cold_wave, format_cold_wave, format_machine_groups, summarize_roles
 from merge_load_reports import Report, compute_percentiles, read_report
 
 TASK_LATENCIES = ("cold_start", "cold_task", "warm_task")
@@ -37,20 +40,43 @@ def sum_role_usage(reports: list[Report], wave_seconds: float) -> Report:
     return dict(sorted(usage.items()))
 
 
+def list_failures(parts: list[Report]) -> list[str]:
+    return [message for key in ("first_wrong_answers", "first_errors") for part in parts for message in part[key]]
+
+
 def merge_reports(reports: list[Report]) -> Report:
     if len(start_times := {report["start_time"] for report in reports}) != 1:
         raise ValueError(f"the reports are of waves with different start times: {sorted(start_times)}")
-    waves = [report["wave"] for report in reports if "wave" in report]
-    if not waves:
+    hosts = [report for report in reports if "wave" in report or "load" in report]
+    if not hosts:
         raise ValueError("no report is that of a host")
+    metrics = {name: values for report in reports for name, values in report["metrics"].items()}
+    return (merge_loads(reports) if "load" in hosts[0] else merge_waves(reports)) | {
+        "missing_host_machine_count": hosts[0]["host_machine_count"] - len(hosts), "metrics": sum_role_metrics(metrics)}
+
+
+def merge_loads(reports: list[Report]) -> Report:
+    loads = {report["address"]: report["load"] for report in reports if "load" in report}
+    merged = merge_load_reports.merge_reports(list(loads.values()))
+    return merged | {"failures": list_failures(list(loads.values())),
+                     "stall_ms_by_address": {address: load["longest_stall_ms"] for address, load in loads.items()},
+                     "groups": summarize_roles(reports, merged["seconds"])}
+
+
+def merge_waves(reports: list[Report]) -> Report:
+    waves = [report["wave"] for report in reports if "wave" in report]
     merged: Report = {key: sum(wave[key] for wave in waves) for key in ("verified_tasks", "wrong_answers", "errors")}
+    failures = list_failures(waves)
+    if release := merge_release_reports(reports):
+        merged |= {key: merged[key] + len(release[key]) for key in ("wrong_answers", "errors")}
+        failures = release["wrong_answers"] + failures + release["errors"]
     seconds = max(wave["seconds"] for wave in waves)
     return merged | {
         "seconds": seconds, "tasks_per_second": merged["verified_tasks"] / seconds,
         "distinct_asset_bytes": sum(wave.get("distinct_asset_bytes", 0) for wave in waves),
         "tasks_by_version": sum((Counter(wave["tasks_by_version"]) for wave in waves), Counter()),
         "publish_seconds": max(report.get("publish_seconds", 0) for report in reports),
-        "failures": [message for wave in waves for message in wave["first_wrong_answers"] + wave["first_errors"]],
+        "failures": failures, "release": release,
         "roles": sum_role_usage(reports, seconds), "latencies": merge_latencies(waves),
         "cold_wave": analyze_cold_wave(reports)}
 
@@ -83,11 +109,26 @@ def format_roles(roles: Report, task_count: int) -> list[str]:
     return lines
 
 
+def format_load(report: Report) -> str:
+    stalls = sorted(report["stall_ms_by_address"].items(), key=lambda item: -float(item[1]))
+    lines = [f"{report['offered_per_second']} operations/s offered, {report['dropped_arrivals']} dropped; "
+             f"{report['wrong_answers']} wrong answers, {report['errors']} errors",
+             *report["failures"][:MAX_PRINTED_FAILURE_COUNT]]
+    lines += [f"{report[f'{kind}s_per_second']:.0f} {kind}s/s; "
+              + ", ".join(f"{name} {value:.1f} ms" for name, value in report[f"{kind}_ms"].items())
+              for kind in ("read", "write")]
+    lines += ["longest stall, ms: " + ", ".join(f"{address} {value:.0f}" for address, value in stalls), "",
+              f"{'second':>6}{'reads':>10}{'writes':>10}{'max ms':>10}{'failures':>10}"]
+    lines += [f"{index:6}{row['reads']:10}{row['writes']:10}{row['max_ms']:10.0f}{row['failures']:10}"
+              for index, row in enumerate(report["timeline"])]
+    return "\n".join(lines + format_machine_groups(report["groups"], report["seconds"]))
+
+
 def format_report(report: Report, includes_calls: bool = True) -> str:
     rate, task_count = report["tasks_per_second"], report["verified_tasks"]
     lines = [f"{rate:.1f} tasks/s, {report['wrong_answers']} wrong answers, {report['errors']} errors; tasks by asset "
              f"version {dict(report['tasks_by_version'])}; publish {report['publish_seconds']:.2f} s",
-             *report["failures"][:MAX_PRINTED_FAILURE_COUNT]]
+             *report["failures"][:MAX_PRINTED_FAILURE_COUNT], *format_release(report["release"])]
     if task_count == 0:
         return "\n".join(lines)
     lines += [*format_summary(report), *format_roles(report["roles"], task_count)]
@@ -105,12 +146,21 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", metavar="REPORT", nargs="+", type=Path)
     parser.add_argument("--json", action="store_true", help="print JSON instead of tables")
+    parser.add_argument("--metrics", action="store_true", help="also print the servers' counters and histograms")
     arguments = parser.parse_args()
     try:
-        report = merge_reports([read_report(path, "roles", "farm_wave.py run") for path in arguments.paths])
-    except ValueError as error:
+        report = merge_reports([read_report(path, "roles", "farm_wave.py run") for path in arguments.paths
+                                if path.stat().st_size])
+    except (OSError, ValueError) as error:
         sys.exit(str(error))
-    print(json.dumps(report) if arguments.json else format_report(report))
+    if arguments.json:
+        print(json.dumps(report))
+    else:
+        if report["missing_host_machine_count"]:
+            print(f"{report['missing_host_machine_count']} machines with hosts have no report")
+        print(format_load(report) if "timeline" in report else format_report(report))
+        for role, metrics in report["metrics"].items() if arguments.metrics else []:
+            print("\n".join(format_role_metrics(role, metrics)))
     sys.exit(1 if report["wrong_answers"] or report["errors"] else 0)
 
 

@@ -139,9 +139,12 @@ Task<Status> LoadGenerator::WriteBlock(LoadSession& session, uint64_t block_inde
   const BlockChecker::PendingWrite write = session.checker->BeginWrite(block_index);
   Buffer data = Buffer::Allocate(kLoadBlockBytes);
   FillBlock(write.header, data.mutable_span());
+  LoggedWrite* const logged_write =
+      options_.write_log_path.empty() ? nullptr : &writes_.emplace_back(write.header, runtime_.GetWallTime());
   ROWAN_CO_RETURN_IF_ERROR(
       co_await session.client->Write({kRootInode, block_index * kLoadBlockBytes}, std::move(data)));
   session.checker->FinishWrite(write);
+  if (logged_write != nullptr) logged_write->acknowledgement_time = runtime_.GetWallTime();
   co_return {};
 }
 
@@ -150,6 +153,7 @@ void LoadGenerator::AddToReport(PeakLoadReport& report) const {
   for (size_t index = 0; index < timeline_.size(); ++index) report.timeline[index].Merge(timeline_[index]);
   report.late_operations.Merge(late_operations_);
   report.dropped_count += dropped_count_;
+  report.writes.insert(report.writes.end(), writes_.begin(), writes_.end());
 }
 
 }  // namespace rowan

@@ -1,6 +1,7 @@
 // One thread's share of the peak load: its sessions, arrivals and measurements, on one event loop.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -46,7 +47,7 @@ class LoadGenerator {
   Task<> RunClosedLoop();
   Task<> RunOperation(TimePoint arrival_time);
   static Task<Status> ReadBlock(LoadSession& session, uint64_t block_index);
-  static Task<Status> WriteBlock(LoadSession& session, uint64_t block_index);
+  Task<Status> WriteBlock(LoadSession& session, uint64_t block_index);
 
   Runtime& runtime_;
   LoadContext& context_;
@@ -61,6 +62,7 @@ class LoadGenerator {
   std::vector<LoadInterval> timeline_;
   LoadInterval late_operations_;
   uint64_t dropped_count_ = 0;
+  std::deque<LoggedWrite> writes_;
   TaskGroup operations_;
 };
 

@@ -71,6 +71,7 @@ class PeakLoad {
     report_.options = options_;
     report_.gateway_count = context_.gateways.size();
     report_.failures = context_.failures.GetFailures();
+    if (!options_.write_log_path.empty()) ROWAN_RETURN_IF_ERROR(SaveWriteLog(options_.write_log_path, report_.writes));
     return report_;
   }
 
@@ -141,6 +142,10 @@ Status ValidateLoadOptions(const LoadOptions& options) {
   ROWAN_RETURN_IF_ERROR(CheckRange("--rate", options.arrival_rate, 0, kMaxArrivalRate));
   ROWAN_RETURN_IF_ERROR(CheckRange("--reads-per-write", options.reads_per_write, 0, 1e9));
   ROWAN_RETURN_IF_ERROR(CheckRange("--zipf", options.zipf_exponent, 0, 10));
+  if (!options.write_log_path.empty() && options.volume_names.size() != 1) {
+    return MakeError(ErrorCode::kInvalidArgument, "--write-log needs one volume, but --volumes is {}",
+                     options.volume_names.size());
+  }
   return CheckRange("--duration", ConvertToSeconds(options.duration), 0, ConvertToSeconds(kMaxDuration));
 }
 

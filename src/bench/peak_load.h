@@ -9,6 +9,7 @@
 #include "bench/cpu_meter.h"
 #include "bench/failure_counter.h"
 #include "bench/latency_histogram.h"
+#include "bench/write_log.h"
 #include "rpc/schema/gateway.h"
 #include "runtime/posix_runtime.h"
 
@@ -38,6 +39,8 @@ struct LoadOptions {
   Duration warmup_duration = 2s;
   Duration duration = 20s;
   std::string cluster_directory;  // See CpuMeter.
+  // Unless empty, every write is saved in this file, for CheckDurability.
+  std::string write_log_path;
 };
 
 // Latencies run from the scheduled arrival, so they include any delay in sending.
@@ -60,6 +63,7 @@ struct PeakLoadReport {
   uint64_t dropped_count = 0;
   Failures failures;
   CpuUsage cpu_usage;
+  std::vector<LoggedWrite> writes;  // Only with a `write_log_path`.
 };
 
 Status ValidateLoadOptions(const LoadOptions& options);

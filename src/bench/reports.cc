@@ -203,6 +203,17 @@ std::string FormatReport(const PeakLoadReport& report) {
       FormatFailures(report.failures));
 }
 
+Json ConvertToJson(const DurabilityReport& report) {
+  Json json = {{"blocks", report.block_count}, {"acknowledged_writes", report.acknowledged_write_count}};
+  json.update(ConvertToJson(report.failures));
+  return json;
+}
+
+std::string FormatReport(const DurabilityReport& report) {
+  return fmt::format("checked {} blocks against {} acknowledged writes\n{}", report.block_count,
+                     report.acknowledged_write_count, FormatFailures(report.failures));
+}
+
 Json ConvertToJson(const RecorderReport& report) {
   Json targets = Json::array();
   uint64_t error_count = 0;

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "bench/durability_check.h"
 #include "bench/history_recorder.h"
 #include "bench/peak_load.h"
 #include "bench/render_wave.h"
@@ -14,6 +15,8 @@ nlohmann::ordered_json ConvertToJson(const RenderReport& report);
 std::string FormatReport(const RenderReport& report);
 nlohmann::ordered_json ConvertToJson(const PeakLoadReport& report);
 std::string FormatReport(const PeakLoadReport& report);
+nlohmann::ordered_json ConvertToJson(const DurabilityReport& report);
+std::string FormatReport(const DurabilityReport& report);
 nlohmann::ordered_json ConvertToJson(const RecorderReport& report);
 std::string FormatReport(const RecorderReport& report);
 

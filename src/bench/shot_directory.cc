@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
-#include <set>
+#include <future>
 
 #include "base/units.h"
 #include "bench/call_profile.h"
@@ -22,26 +22,36 @@ constexpr uint64_t kLiveCacheBytes = 256 * kKiB;
 constexpr size_t kFirstReadBytes = 256 * kKiB;
 constexpr uint64_t kFrameVersion = 1;
 
+Status EnsureDirectory(const std::string& path) {
+  return mkdir(path.c_str(), 0755) == 0 || errno == EEXIST ? Status() : MakeSystemError(errno, "mkdir " + path);
+}
+
 }  // namespace
 
 ShotDirectory::ShotDirectory(RenderOptions options)
     : options_(std::move(options)), wave_id_(options_.wave_id.value_or(CreateRandomSeed())), log_lines_(host_count()) {}
 
 Status ShotDirectory::Create() {
-  std::set<std::string> names = {"", "/cache", "/frames", "/logs"};
-  for (size_t index = 0; index < options_.concurrent_task_count; ++index) names.insert(GetFrameDirectory(index));
-  for (const std::string& name : names) {
-    const std::string path = GetHostPath(0) + name;
-    if (mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return MakeSystemError(errno, "mkdir " + path);
+  for (const char* name : {"", "/cache", "/frames", "/logs"}) {
+    ROWAN_RETURN_IF_ERROR(EnsureDirectory(GetHostPath(0) + name));
   }
-  for (size_t host_index = 0; host_index < host_count(); ++host_index) {
-    for (const std::string& path : {GetHostPath(host_index), GetCompositorPath(host_index)}) {
-      if (access(path.c_str(), W_OK) == 0) continue;
-      return MakeSystemError(errno, fmt::format("the shot directories must be mounts of one volume, but {}", path));
-    }
-    ROWAN_RETURN_IF_ERROR(OpenFile(GetHostPath(host_index) + GetLogName(host_index), O_WRONLY | O_CREAT | O_EXCL));
+  std::vector<std::future<Status>> creations;
+  for (size_t index = 0; index < host_count(); ++index) {
+    creations.push_back(std::async(std::launch::async, &ShotDirectory::CreateHostFiles, this, index));
   }
+  for (auto& creation : creations) ROWAN_RETURN_IF_ERROR(creation.get());
   return options_.part_index == 0 ? ReplaceLiveCache() : Status();
+}
+
+Status ShotDirectory::CreateHostFiles(size_t host_index) const {
+  for (const std::string& path : {GetHostPath(host_index), GetCompositorPath(host_index)}) {
+    if (access(path.c_str(), W_OK) == 0) continue;
+    return MakeSystemError(errno, fmt::format("the shot directories must be mounts of one volume, but {}", path));
+  }
+  for (size_t index = host_index; index < options_.concurrent_task_count; index += host_count()) {
+    ROWAN_RETURN_IF_ERROR(EnsureDirectory(GetHostPath(index) + GetFrameDirectory(index)));
+  }
+  return OpenFile(GetHostPath(host_index) + GetLogName(host_index), O_WRONLY | O_CREAT | O_EXCL).status();
 }
 
 Status ShotDirectory::Remove() const {

@@ -41,6 +41,7 @@ class ShotDirectory {
   size_t host_count() const { return options_.shot_directories.size(); }
 
  private:
+  Status CreateHostFiles(size_t host_index) const;
   std::string GetCompositorPath(size_t worker_index) const;
   // These three start with a slash, and are relative to the wave's directory.
   std::string GetFrameDirectory(size_t worker_index) const;

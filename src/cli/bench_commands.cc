@@ -121,6 +121,8 @@ Status RunRender(const GlobalOptions& options, const RenderArguments& arguments)
   return PrintReport(options, RunRenderWave(render));
 }
 
+std::string GetLoadVolumeName(size_t index) { return fmt::format("bench-load-{}", index); }
+
 struct LoadArguments {
   void Declare(Command& command) {
     command.AddParameter("--volumes COUNT", volume_count, "Use the block volumes bench-load-0, -1, ... (default: 1)");
@@ -139,6 +141,7 @@ struct LoadArguments {
     command.AddParameter("--warmup TIME", load.warmup_duration, "Checked, but not measured (default: 2s)");
     command.AddParameter("--duration TIME", load.duration, "Length of the measurement (default: 20s)");
     command.AddParameter("--start-at UNIX_SECONDS", load.start_time, "Start the warm-up together with other processes");
+    command.AddParameter("--write-log FILE", load.write_log_path, "Record every write, for `rowan bench verify`");
     DeclareClusterDirectory(command, load.cluster_directory);
   }
 
@@ -166,7 +169,7 @@ Status RunLoad(const GlobalOptions& options, const LoadArguments& arguments) {
   load.thread_count = arguments.thread_count.value_or(
       std::max(1U, std::min(std::thread::hardware_concurrency() / 4, load.session_count)));
   for (size_t index = 0; index < arguments.volume_count; ++index) {
-    load.volume_names.push_back(fmt::format("bench-load-{}", index));
+    load.volume_names.push_back(GetLoadVolumeName(index));
   }
   ROWAN_RETURN_IF_ERROR(ValidateLoadOptions(load));
   ROWAN_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(options));
@@ -174,6 +177,25 @@ Status RunLoad(const GlobalOptions& options, const LoadArguments& arguments) {
   load.gateways = config.gateways;
   ROWAN_RETURN_IF_ERROR(CreateLoadVolumes(options, config, load));
   return PrintReport(options, RunPeakLoad(load));
+}
+
+struct VerifyArguments {
+  void Declare(Command& command) {
+    command.AddParameter("WRITE_LOG", durability.log_paths, "The --write-log of each process of the last load");
+    command.AddParameter("--clock-error TIME", durability.max_clock_error,
+                         "By how much the clocks of those processes can differ (default: 100ms)");
+  }
+
+  DurabilityOptions durability;
+};
+
+Status VerifyLoadVolume(const GlobalOptions& options, const VerifyArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(options));
+  DurabilityOptions durability = arguments.durability;
+  durability.tls = config.tls;
+  durability.gateways = config.gateways;
+  durability.volume_name = GetLoadVolumeName(0);
+  return PrintReport(options, CheckDurability(durability));
 }
 
 struct RecordArguments {
@@ -236,6 +258,7 @@ void AddBenchCommands(Command& root) {
   bench.AddCommand("assets", "Write a version of the render wave's asset tree", WriteAssets);
   bench.AddCommand("render", "Run a render wave on any POSIX directories", RunRender);
   bench.AddCommand("load", "Run the peak load of 4 KiB reads and writes against the gateways", RunLoad);
+  bench.AddCommand("verify", "Check that the last load has lost no acknowledged write", VerifyLoadVolume);
   bench.AddCommand("record", "Record overlapping reads and writes through mounts and NBD sockets", RunRecorder);
   bench.AddCommand("check", "Check recorded histories for stale, torn and lost data", CheckHistoryFiles);
 }

@@ -51,12 +51,13 @@ def test_hosts_share_one_wave(create_cluster, fuse):
         return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
 
     subprocess.run([FARM_SCRIPT, "init", root / "farm", "--meta", *servers, "--stores", *servers, "--gateways",
-                    *servers[:2], servers[0], "--hosts", *hosts, "--set", "cache_size=64M"], check=True)
+                    *servers[:2], servers[0], "--hosts", *hosts, "--set", "cache_size=64M", "--racks=3"], check=True)
     for address in servers:
         run_step("serve", address)
     run_step("prepare", hosts[0], f"--assets-options={' '.join(SMALL_ASSETS)}")
     run_step("mount", hosts[1], "--hosts-per-machine=2", "--no-compositor-mounts")
     options = [f"--start-at={time.time() + 20:.0f}", "--duration=2", "--hosts-per-machine=2", "--shape=light",
+               "--check-release",
                "--render-options=--frame-size 300K --write-size 8K --write-size 1M --log-lines 2 --directory-per host"]
     paths = {address: root / f"{address}.json" for address in [*hosts, servers[0]]}
     with ThreadPoolExecutor() as executor:
@@ -72,6 +73,8 @@ def test_hosts_share_one_wave(create_cluster, fuse):
     last_end_times = [row["hosts"][-1] for phase, row in merged["cold_wave"]["phases"].items() if phase != "mount"]
     assert last_end_times == sorted(set(last_end_times))
     assert round(5 * sum(merged["cold_wave"]["task_rates"])) == task_count
+    assert merged["metrics"].keys() == {"meta-0", "store", "gateway", "site"}
+    assert merged["release"]["host_count"] == 4 and merged["release"]["commit_count"] >= 1
     assert str(root) not in Path("/proc/mounts").read_text()
 
 
@@ -125,6 +128,19 @@ def test_load_detects_data_that_it_did_not_write(create_cluster, tmp_path):
     assert json.loads(result.stdout)["wrong_answers"] > 0
 
 
+def test_verify_detects_writes_that_a_revert_has_lost(create_cluster, tmp_path):
+    cluster = create_cluster("--sites", 0)
+    options = ["bench", "load", *SMALL_LOAD, "--reads-per-write", 0, "--duration"]
+    cluster.run(*options, 0)
+    cluster.run("snapshot", "create", "bench-load-0", "before")
+    cluster.run(*options, "200ms", "--write-log", tmp_path / "log")
+    report = cluster.run_json("bench", "verify", tmp_path / "log")
+    assert (report["blocks"], report["wrong_answers"]) == (511, 0) and report["acknowledged_writes"] >= 16
+    cluster.run("volume", "revert", "bench-load-0", "before", "--yes")
+    result = cluster.run("bench", "verify", tmp_path / "log", check=False)
+    assert result.returncode == 1 and "lost write" in result.stderr
+
+
 def test_recorded_history_is_linearizable_until_data_is_lost(create_cluster, fuse, tmp_path):
     cluster = create_cluster("--sites", 0)
     cluster.run("volume", "create", "files")
@@ -169,6 +185,7 @@ def test_benchmark_script_runs_all_workloads(fuse, tmp_path):
     (["assets", "missing", "0"], "version 0"),
     (["load", "--sessions", "0"], "--sessions 0"),
     (["load", "--zipf", "-1"], "-1"),
+    (["load", "--volumes", "2", "--write-log", "log"], "--volumes is 2"),
     (["record", "history"], "--mount"),
     (["record", "history", "--socket", "missing"], "missing"),
     (["check", "/dev/null"], "no calls"),

@@ -1,6 +1,7 @@
 """One machine's share of a Rowan or MooseFS cluster on many machines, for tools/farm_wave.py."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -9,14 +10,31 @@ import subprocess
 import tempfile
 from abc import ABC, abstractmethod
 from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
 from harness.peers import moosefs
 from harness.peers.releases import create_release_directory, publish_release
 from harness.processes import CommandError, run_rowan, wait_until
+from harness.texture_set import TILE_NAMES
 
 ASSETS_TIMEOUT = 3600
+TEXTURE_SET_NAMES = ("busy-tiles", "open-tiles")
+
+
+@dataclass
+class Node:
+    name: str
+    role: str
+    address: str
+    port: int
+
+    @property
+    def http_address(self) -> str:
+        return f"{self.address}:{self.port + 1}"
 
 
 @dataclass
@@ -31,30 +49,40 @@ class Layout:
     hosts: list[str]
     # The build under test. The benchmark itself always runs from $ROWAN_BINARY.
     program: str
+    # A node has two ports: for Rowan's protocol, and for its metrics.
+    first_port: int
+    # The servers' machines take turns among this many failure domains. If 0, each is its own.
+    rack_count: int
 
     @staticmethod
     def load(directory: Path) -> "Layout":
         return Layout(**json.loads((directory / "layout.json").read_text()))
 
-    def save(self, directory: Path, first_port: int, settings: list[str]) -> None:
+    def save(self, directory: Path, settings: list[str]) -> None:
         """Also creates Rowan's configurations and certificates. Each of `settings` is KEY=VALUE."""
         directory.mkdir(parents=True)
         (directory / "layout.json").write_text(json.dumps(asdict(self)))
         nodes = []
-        next_ports: defaultdict[str, int] = defaultdict(lambda: first_port)
-        for name, role, address in self.list_nodes():
-            nodes.append(f'{{ name = "{name}", role = "{role}", address = "{address}:{next_ports[address]}" }},')
-            next_ports[address] += 1
+        racks = self.get_racks()
+        for node in self.list_nodes():
+            nodes.append(f'{{ name = "{node.name}", role = "{node.role}", address = "{node.address}:{node.port}", '
+                         f'failure_domain = "{racks[node.address]}", settings.http_address = "{node.http_address}" }},')
         assignments = [f"{key} = {value if value.isdigit() or value in ('true', 'false') else json.dumps(value)}"
                        for key, _, value in (setting.partition("=") for setting in settings)]
         (directory / "topology.toml").write_text("\n".join(["nodes = [", *nodes, "]", "[settings]", *assignments, ""]))
         run_command(self.program, "cluster", "init", directory / "topology.toml", directory / "cluster")
 
-    def list_nodes(self) -> list[tuple[str, str, str]]:
-        """Returns the name, role and machine address of each of Rowan's nodes."""
+    def list_nodes(self) -> list[Node]:
+        ports: defaultdict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port, 2))
         addresses_by_role = {"meta": self.meta, "store": self.stores, "gateway": self.gateways, "site": self.sites}
-        return [(f"{role}-{index}", role, address) for role, addresses in addresses_by_role.items()
-                for index, address in enumerate(addresses)]
+        return [Node(f"{role}-{index}", role, address, next(ports[address]))
+                for role, addresses in addresses_by_role.items() for index, address in enumerate(addresses)]
+
+    def get_racks(self) -> dict[str, str]:
+        """Returns the failure domain of each server's machine."""
+        addresses = dict.fromkeys(node.address for node in self.list_nodes())
+        return {address: f"rack-{index % self.rack_count}" if self.rack_count else address
+                for index, address in enumerate(addresses)}
 
     def list_roles(self, address: str) -> list[str]:
         return [role for role in ("meta", "stores", "gateways", "sites", "hosts") if address in getattr(self, role)]
@@ -74,6 +102,15 @@ def run_command(*command: str | Path) -> None:
         if status != 0:
             errors.seek(0)
             raise CommandError(f"`{' '.join(map(str, command))}` exited with {status}: {errors.read().strip()}")
+
+
+def copy_durably(source_directory: Path, target_directory: Path) -> None:
+    """After a power loss, `target_directory` is either whole or absent."""
+    temporary_directory = target_directory.with_suffix(".tmp")
+    shutil.copytree(source_directory, temporary_directory, dirs_exist_ok=True)
+    run_command("sync", *temporary_directory.rglob("*"), temporary_directory)
+    temporary_directory.rename(target_directory)
+    run_command("sync", target_directory.parent, target_directory.parent.parent)
 
 
 class Machine(ABC):
@@ -109,6 +146,10 @@ class Machine(ABC):
     @abstractmethod
     def mount_shots(self, options: list[str]) -> Path:
         """Starts a client with empty caches, and returns its directory of the shot volume."""
+
+    def get_http_addresses(self) -> dict[str, str]:
+        """Returns where this machine's servers have their metrics, by their names."""
+        return {}
 
     def mount_host(self, shot_options: list[str], asset_options: list[str], has_compositor: bool) -> HostMounts:
         return HostMounts(self.mount_assets(asset_options), self.mount_shots(shot_options),
@@ -148,12 +189,17 @@ class RowanMachine(Machine):
     def get_command(self, *arguments: str | Path) -> list[str | Path]:
         return [self.layout.program, "--config", self.directory / "cluster/admin.toml", *arguments]
 
+    def run_json(self, *arguments: str) -> Any:
+        return json.loads(subprocess.check_output(self.get_command(*arguments, "--json")))
+
+    def get_http_addresses(self) -> dict[str, str]:
+        return {node.name: node.http_address for node in self.layout.list_nodes() if node.address == self.address}
+
     def start_servers(self) -> None:
-        for name, _, address in self.layout.list_nodes():
-            if address == self.address:
-                if not (self.state_directory / name).exists():
-                    shutil.copytree(self.directory / "cluster/nodes" / name, self.state_directory / name)
-                self.start_server(name, self.layout.program, "serve", self.state_directory / name / "node.toml")
+        for name in self.get_http_addresses():
+            if not (self.state_directory / name).exists():
+                copy_durably(self.directory / "cluster/nodes" / name, self.state_directory / name)
+            self.start_server(name, self.layout.program, "serve", self.state_directory / name / "node.toml")
 
     def mount(self, *arguments: str) -> Path:
         mount_point = self.create_mount_point()
@@ -161,12 +207,19 @@ class RowanMachine(Machine):
         return mount_point
 
     def open_asset_directory(self, version: int) -> Path:
-        if version == 1:
-            command = self.get_command("status", "--check")
-            wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the cluster is healthy")
-            for volume in ("assets", "shots"):
-                run_command(*self.get_command("volume", "create", volume))
-        return self.mount("mount", "assets")
+        if version > 1:
+            return self.mount("mount", "assets")
+        command = self.get_command("status", "--check")
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the cluster is healthy")
+        for volume in ("assets", "shots"):
+            run_command(*self.get_command("volume", "create", volume))
+        directory = self.mount("mount", "assets")
+        for name in TEXTURE_SET_NAMES:
+            (directory / name).mkdir()
+        paths = [directory / name / tile for name in TEXTURE_SET_NAMES for tile in TILE_NAMES]
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(Path.write_text, paths, itertools.repeat("0")))
+        return directory
 
     def publish_assets(self) -> None:
         run_command(*self.get_command("release", "publish", "assets"))

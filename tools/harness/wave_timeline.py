@@ -57,6 +57,13 @@ def summarize_machines(reports: list[Report], seconds: float) -> Report:
     return {name: [fmean(row), max(row)] for name, row in values.items()}
 
 
+def summarize_roles(reports: list[Report], seconds: float) -> Report:
+    groups = defaultdict(list)
+    for report in reports:
+        groups["+".join(report["roles"])].append(report)
+    return {name: summarize_machines(members, seconds) for name, members in sorted(groups.items())}
+
+
 def analyze_cold_wave(reports: list[Report]) -> Report:
     """A machine has finished a phase when its last host has. Machines are measured until 90% of those with hosts have
     finished their first tasks, and those that finish later are also shown apart."""
@@ -68,11 +75,9 @@ def analyze_cold_wave(reports: list[Report]) -> Report:
                   for phase in PHASES}
     machine_end_times = [max(row) for row in end_times[PHASES[-1]]]
     tail_start = get_quantile(machine_end_times, TAIL_FRACTION)
-    groups = defaultdict(list)
-    for report in reports:
-        groups["+".join(report["roles"])].append(report)
+    groups = summarize_roles(reports, tail_start)
     if last_hosts := [report for report, seconds in zip(hosts, machine_end_times) if seconds > tail_start]:
-        groups["last hosts"] = last_hosts
+        groups["last hosts"] = summarize_machines(last_hosts, tail_start)
     verification_times = [seconds for report in hosts
                           for seconds in list_seconds(report["wave"]["verification_time_ms"])]
     rates = [0.0] * (int(max(verification_times, default=0) // RATE_INTERVAL_SECONDS) + 1)
@@ -80,8 +85,7 @@ def analyze_cold_wave(reports: list[Report]) -> Report:
         rates[int(seconds // RATE_INTERVAL_SECONDS)] += 1 / RATE_INTERVAL_SECONDS
     return {"phases": {phase: {"hosts": summarize_times([seconds for row in rows for seconds in row]),
                                "machines": summarize_times(list(map(max, rows)))} for phase, rows in end_times.items()},
-            "tail_start_seconds": tail_start, "task_rates": rates,
-            "groups": {name: summarize_machines(members, tail_start) for name, members in sorted(groups.items())}}
+            "tail_start_seconds": tail_start, "task_rates": rates, "groups": groups}
 
 
 def format_cold_wave(analysis: Report) -> list[str]:
@@ -93,8 +97,13 @@ def format_cold_wave(analysis: Report) -> list[str]:
              f"{'end of':22}" + f"{'half':>10}{'90%':>10}{'last':>10}" * 2]
     lines += [f"{phase:22}" + "".join(f"{seconds:10.2f}" for seconds in row["hosts"] + row["machines"])
               for phase, row in analysis["phases"].items()]
-    for name, figures in analysis["groups"].items():
-        title = f"{name}, until {analysis['tail_start_seconds']:.1f} s"
+    return lines + format_machine_groups(analysis["groups"], analysis["tail_start_seconds"])
+
+
+def format_machine_groups(groups: Report, seconds: float) -> list[str]:
+    lines = []
+    for name, figures in groups.items():
+        title = f"{name}, until {seconds:.1f} s"
         lines += ["", f"{title:42}{'mean':>10}{'max':>10}"]
         lines += [f"  {figure:40}{mean:10.1f}{maximum:10.1f}" for figure, (mean, maximum) in figures.items() if maximum]
     return lines
