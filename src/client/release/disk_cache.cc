@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "runtime/page_buffer.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -21,8 +22,8 @@ constexpr uint64_t kMaxSegmentBytes = 2 * kGiB;
 constexpr uint64_t kUnwrittenSegment = UINT64_MAX;
 constexpr size_t kMaxEntryBytes = 128 * kKiB;
 constexpr size_t kMinEntryCost = 16 * kKiB;
-// One huge page stages a batch, and the next one reuses its buffers.
-constexpr size_t kMaxBatchBytes = 2 * kMiB;
+// One batch fills while another is written, and the allocator reuses the memory of both.
+constexpr size_t kMaxBatchBytes = 1 * kMiB;
 // The floor shares this file system.
 constexpr uint64_t kMinAvailablePercent = 5;
 // Spans many serial misses, because each batch costs two writes. Reads meanwhile use the queued data.
@@ -166,7 +167,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntrySlice slice) {
   }
   const auto unwritten = unwritten_data_.find(key);
   if (unwritten != unwritten_data_.end() && unwritten->second.size() >= location.length) {
-    co_return unwritten->second.Flatten();
+    co_return unwritten->second;
   }
   const auto segment = segments_.find(location.segment);
   if (segment == segments_.end()) co_return std::nullopt;
@@ -188,17 +189,35 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntrySlice slice) {
   co_return *data;
 }
 
+// It copies `data` at once, so that the next reply reuses the receive buffer instead of faulting in another.
 void DiskCache::Insert(const ContentKey& content, uint64_t offset, const BufferList& data) {
   if (!AcceptsInsertions() || queued_bytes_ + data.size() > options_.max_queued_bytes) return;
   for (size_t start = 0; start < data.size(); start += kMaxEntryBytes) {
-    queue_.push_back({{content, offset + start}, data.Slice(start, std::min(kMaxEntryBytes, data.size() - start))});
-    const auto& [key, part] = queue_.back();
-    queued_bytes_ += GetEntryCost(part.size());
-    unwritten_data_[key] = part;
-    entries_[key] = {.segment = kUnwrittenSegment, .length = static_cast<uint32_t>(part.size())};
+    const EntryKey key(content, offset + start);
+    const auto length = static_cast<uint32_t>(std::min(kMaxEntryBytes, data.size() - start));
+    Batch& batch = GetOpenBatch(length);
+    Buffer copy = batch.pages.Slice(batch.size, length);
+    data.Slice(start, length).CopyTo(copy.mutable_span());
+    const Location location{ComputeEntryChecksum(key, copy.view()), kUnwrittenSegment,
+                            static_cast<uint32_t>(batch.size), length};
+    batch.records.push_back({content, key.second, location});
+    batch.size += length;
+    batch.cost += GetEntryCost(length);
+    queued_bytes_ += GetEntryCost(length);
+    unwritten_data_[key] = std::move(copy);
+    entries_[key] = location;
   }
   if (writer_.size() == 0) writer_.Spawn(RunWriter());
-  if (queued_bytes_ >= kMaxBatchBytes) batch_due_.NotifyAll();
+  if (queue_.size() > 1) batch_due_.NotifyAll();
+}
+
+DiskCache::Batch& DiskCache::GetOpenBatch(size_t length) {
+  // A batch is not split between segments.
+  const uint64_t max_cost = std::min<uint64_t>(segment_bytes_, kMaxBatchBytes);
+  if (queue_.empty() || queue_.back().cost + GetEntryCost(length) > max_cost) {
+    queue_.push_back({AllocatePages(RoundUpToPage(max_cost))});
+  }
+  return queue_.back();
 }
 
 Task<> DiskCache::Flush() {
@@ -209,7 +228,7 @@ Task<> DiskCache::Flush() {
 
 Task<> DiskCache::RunWriter() {
   while (!queue_.empty()) {
-    if (queued_bytes_ < kMaxBatchBytes && !is_flushing_) {
+    if (queue_.size() == 1 && !is_flushing_) {
       co_await WaitUntil(runtime_, batch_due_, runtime_.GetDeadline(kBatchDelay));
     }
     const Status status = co_await WriteBatch();
@@ -226,30 +245,25 @@ Task<> DiskCache::RunWriter() {
 
 // Writes and reads bypass the page cache, which already has these bytes as pages of the mount.
 Task<Status> DiskCache::WriteBatch() {
-  const auto has_capacity = [&](uint64_t batch_cost) {
-    return segments_.rbegin()->second.cost + batch_cost + GetEntryCost(queue_.front().data.size()) <= segment_bytes_;
-  };
-  if (!index_file_ || !has_capacity(0)) ROWAN_CO_RETURN_IF_ERROR(co_await StartSegment());
-  const auto& [number, segment] = *segments_.rbegin();
-  BufferList batch;
-  std::vector<IndexRecord> records;
-  for (uint64_t cost = 0; !queue_.empty() && cost < kMaxBatchBytes && has_capacity(cost); queue_.pop_front()) {
-    const EntryKey& key = queue_.front().key;
-    const Buffer data = queue_.front().data.Flatten();
-    const Location location{ComputeEntryChecksum(key, data.view()), number,
-                            static_cast<uint32_t>(data_size_ + batch.size()), static_cast<uint32_t>(data.size())};
-    records.push_back({key.first, key.second, location});
-    batch.Append(data);
-    cost += GetEntryCost(data.size());
-    queued_bytes_ -= GetEntryCost(data.size());
+  Batch batch = std::move(queue_.front());
+  queue_.pop_front();
+  queued_bytes_ -= batch.cost;
+  if (!index_file_ || segments_.rbegin()->second.cost + batch.cost > segment_bytes_) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await StartSegment());
   }
-  batch.Append(Buffer::AllocateZeroed(-batch.size() % kPageBytes));
-  const Buffer index_data = Buffer::Copy(ViewBytes<IndexRecord>(records));
-  ROWAN_CO_RETURN_IF_ERROR(co_await segment.data->WriteUncached(data_size_, batch, Durability::kBuffered));
+  const auto& [number, segment] = *segments_.rbegin();
+  for (IndexRecord& record : batch.records) {
+    record.location.segment = number;
+    record.location.position += data_size_;
+  }
+  Buffer pages = batch.pages.Slice(0, RoundUpToPage(batch.size));
+  std::ranges::fill(pages.mutable_span().subspan(batch.size), '\0');
+  const Buffer index_data = Buffer::Copy(ViewBytes<IndexRecord>(batch.records));
+  ROWAN_CO_RETURN_IF_ERROR(co_await segment.data->WriteUncached(data_size_, pages, Durability::kBuffered));
   ROWAN_CO_RETURN_IF_ERROR(co_await index_file_->Write(index_size_, index_data, Durability::kBuffered));
-  data_size_ += batch.size();
+  data_size_ += pages.size();
   index_size_ += index_data.size();
-  for (const IndexRecord& record : records) AddEntry(record);
+  for (const IndexRecord& record : batch.records) AddEntry(record);
   co_return {};
 }
 

@@ -94,9 +94,12 @@ class DiskCache {
     ByteRange range;  // Within the entry.
   };
 
-  struct Insertion {
-    EntryKey key;
-    BufferList data;
+  // The entries of one write.
+  struct Batch {
+    Buffer pages;  // Aligned for direct I/O. The entries fill its first `size` bytes.
+    size_t size = 0;
+    uint64_t cost = 0;
+    std::vector<IndexRecord> records;  // Their positions are those in `pages`.
   };
 
   DiskCache(Runtime& runtime, const DiskCacheOptions& options) : runtime_(runtime), options_(options) {}
@@ -110,6 +113,8 @@ class DiskCache {
   Task<std::optional<Buffer>> ReadEntry(EntrySlice slice);
   void AddEntry(const IndexRecord& record);
 
+  // Returns the last batch of `queue_`, or a new one if that has no space for `length` bytes.
+  Batch& GetOpenBatch(size_t length);
   Task<> RunWriter();
   Task<Status> WriteBatch();
   Task<Status> StartSegment();
@@ -129,10 +134,10 @@ class DiskCache {
   std::unique_ptr<File> index_file_;
   uint64_t data_size_ = 0;
   uint64_t index_size_ = 0;
-  std::deque<Insertion> queue_;
+  std::deque<Batch> queue_;
   size_t queued_bytes_ = 0;
   // The data of the entries that are queued or being written.
-  std::map<EntryKey, BufferList> unwritten_data_;
+  absl::btree_map<EntryKey, Buffer> unwritten_data_;
   bool is_flushing_ = false;
   WaitQueue batch_due_;
   TimePoint write_resume_time_ = TimePoint::min();  // After an error or a timeout.

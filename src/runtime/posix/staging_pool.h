@@ -12,7 +12,8 @@ class StagingPool {
  public:
   StagingPool();
 
-  // Returns a copy of `data` in buffers that each start on a page boundary, and that any thread may release.
+  // Returns a copy of `data` in buffers that each start on a page boundary, and that any thread may release. One
+  // buffer of whole pages is returned as it is.
   BufferList Stage(const BufferList& data);
 
  private:
