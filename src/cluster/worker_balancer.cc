@@ -22,7 +22,11 @@ constexpr double kMinImbalance = 0.15;
 constexpr double kMinGain = 1e-4;
 
 size_t GetMaxCount(const WorkerOptions& options, size_t core_count) {
-  const size_t default_count = std::clamp<size_t>(core_count / 2, 1, kMaxDefaultWorkerCount);
+  size_t default_count = std::clamp<size_t>(core_count / 2, 1, kMaxDefaultWorkerCount);
+  // A crowd would saturate one loop while the other cores of a small machine are idle.
+  if (options.crowded_link_count > 0) {
+    default_count = std::max(default_count, std::min(core_count / options.machine_node_count, kMinCrowdedWorkerCount));
+  }
   return std::max<size_t>(options.max_count > 0 ? options.max_count : default_count, options.min_count);
 }
 

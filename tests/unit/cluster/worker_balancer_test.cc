@@ -73,6 +73,14 @@ TEST_F(WorkerBalancerTest, CrowdLeavesTheMainLoopUntilTheOtherWorkersAreBusy) {
   EXPECT_THAT(GetDemands(), Each(Lt(1.1)));
 }
 
+TEST_F(WorkerBalancerTest, CrowdUsesAllOfThreeCores) {
+  std::destroy_at(&balancer_);
+  std::construct_at(&balancer_, WorkerOptions{.crowded_link_count = 32}, /*core_count=*/3);
+  AddLinks(128, 1.0 / 256);
+  RunFor(1min);
+  EXPECT_THAT(GetDemands(), testing::ElementsAre(0, 0.25, 0.25));
+}
+
 TEST_F(WorkerBalancerTest, OneBusyLinkStartsNoWorker) {
   AddLinks(1, 3);
   AddLinks(50, 0.0001);
