@@ -225,6 +225,10 @@ Task<> ClientChannel::MaintainLink() {
   while (true) {
     while (queued_bytes_ == 0) co_await request_queued_.Wait();
     if (context_.IsCongested()) connect_timeout = std::max(connect_timeout, kCongestedSilenceTimeout);
+    for (const auto& [id, call] : calls_by_id_) {
+      if (call->silence_timeout_ == Duration::max()) continue;
+      connect_timeout = std::max(connect_timeout, call->silence_timeout_);
+    }
     const TimePoint connect_time = runtime_.Now();
     Result<NegotiatedConnection> primary = co_await RunWithTimeout(runtime_, connect_timeout, Connect());
     const Status status =

@@ -134,6 +134,18 @@ TEST_F(DirectPathTest, HostWithLateResponsesFromAllServersSuspectsNoStore) {
   EXPECT_EQ(cluster_->GetMetric("client_store_link_failures_total", "client-1"), 0);
 }
 
+TEST_F(DirectPathTest, FirstHandshakesWithBusyStoresAreCompleted) {
+  const std::vector<std::string> stores = cluster_->ListNodes(NodeKind::kStore);
+  for (const std::string& store : stores) GetHost(store).Pause(/*freezes_clock=*/false);
+  writer_->pool().store_links().PrepareLink(cluster_->ListEndpoints(NodeKind::kStore).front());
+  cluster_->RunFor(1500ms);
+  for (const std::string& store : stores) GetHost(store).Resume();
+  cluster_->RunFor(100ms);
+  EXPECT_TRUE(writer_->pool().store_links().IsResponsive(cluster_->ListEndpoints(NodeKind::kStore).front()));
+  EXPECT_EQ(cluster_->GetMetric("client_store_link_failures_total"), 0);
+  EXPECT_EQ(cluster_->GetMetric("rpc_connect_failures_total", "client-0"), 0);
+}
+
 TEST_F(DirectPathTest, OneSlowStoreIsStillAvoided) {
   WriteFile();
   SimulatedClient& reader = MountVolume();

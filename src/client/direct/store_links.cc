@@ -20,6 +20,11 @@ constexpr size_t kMaxThreadCount = 4;
 constexpr Duration kProbeInterval = 400ms;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kMinSilenceTimeout = 300ms;
+// A new link is silent during its handshake, which competes with those of a whole group, and no latency is known yet.
+// A read has a hedge meanwhile. Nothing waits for a probe, so that never abandons a handshake which a busy host or
+// store would complete.
+constexpr Duration kFirstReadSilenceTimeout = 1s;
+constexpr Duration kFirstProbeSilenceTimeout = 4s;
 constexpr int kPeaksPerSilenceTimeout = 4;
 constexpr Duration kMaxPeakLatency = 500ms;
 // Below RpcServerOptions::kIdleTimeout.
@@ -89,6 +94,7 @@ struct StoreLinks::Link {
   uint64_t last_use_index = 0;  // Unlike the time, it orders the uses within one turn of the loop.
   TimePoint next_probe_time;
   bool is_responsive = false;
+  bool is_new = true;  // No call has ended yet.
   Cooldown cooldown;
   WaitQueue probe_ended;
   TaskGroup probe;
@@ -196,7 +202,10 @@ StoreLinks::Thread& StoreLinks::ChooseThread() {
 }
 
 Task<Result<Buffer>> StoreLinks::CallStore(Link& link, EncodedRequest request) {
-  const Duration silence_timeout = std::max(kMinSilenceTimeout, kPeaksPerSilenceTimeout * GetPeakLatency());
+  const Duration first_timeout =
+      request.method.id == ProbeStoreRequest::kMethod.id ? kFirstProbeSilenceTimeout : kFirstReadSilenceTimeout;
+  const Duration silence_timeout =
+      std::max(link.is_new ? first_timeout : kMinSilenceTimeout, kPeaksPerSilenceTimeout * GetPeakLatency());
   auto call = [id = link.id, address = link.store.address, request = std::move(request),
                silence_timeout](Connections& connections) mutable {
     return connections.Call(id, address, std::move(request), silence_timeout);
@@ -204,6 +213,7 @@ Task<Result<Buffer>> StoreLinks::CallStore(Link& link, EncodedRequest request) {
   const TimePoint start_time = runtime_.Now();
   Result<Buffer> response = co_await link.connections.Call(runtime_, std::move(call));
   if (const TimePoint now = runtime_.Now(); response.ok()) latency_.RecordResponse(link.id, now - start_time, now);
+  link.is_new = false;
   link.is_responsive = !IsRetryable(response.code());
   if (!link.is_responsive && !link.cooldown.IsActive(runtime_.Now())) {
     LogInfo("bulk data for {} goes through gateways: {}", link.store.name, response.status());
