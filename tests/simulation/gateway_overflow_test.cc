@@ -186,6 +186,61 @@ TEST_F(GatewayOverflowTest, GapsAreFilledWhileTheSiteIsSaturated) {
   EXPECT_GT(cluster_.GetMetric("client_prefetched_bytes_total"), kHostCount * kMiB / 2);
 }
 
+class GuessCreditTest : public GatewayOverflowTest {
+ protected:
+  // The first host guesses a new file, one MiB at a time, and reads the first `read_bytes` of each MiB. Returns the
+  // bytes that it has prefetched.
+  uint64_t GuessFile(uint64_t read_bytes, PrefetchKind kind = PrefetchKind::kNeighbor) {
+    file_ = PublishFile(kChannel);
+    ReleaseContent& content = *hosts_.front().content;
+    const ReleasedFile file(std::make_shared<ViewReader>(*hosts_.front().sites, file_.view), file_.attributes);
+    const uint64_t initial_bytes = cluster_.GetMetric("client_prefetched_bytes_total", "host-0");
+    for (uint64_t offset = 0; offset < kFileBytes; offset += kMiB) {
+      content.Prefetch(file, {offset, kMiB}, kind);
+      cluster_.RunFor(200ms);
+      if (read_bytes > 0) EXPECT_THAT(cluster_.Run(content.Read(file, {offset, read_bytes})), IsOk());
+    }
+    return cluster_.GetMetric("client_prefetched_bytes_total", "host-0") - initial_bytes;
+  }
+
+  void AddHostWithLoad() {
+    AddHosts(1);
+    hosts_.front().content->MonitorCpuContention([this] { return runnable_threads_per_core_; });
+  }
+
+  double runnable_threads_per_core_ = 4;
+};
+
+TEST_F(GuessCreditTest, ContendedHostWastesLittleUntilItsCoresAreMerelyBusy) {
+  AddHostWithLoad();
+  EXPECT_LT(GuessFile(/*read_bytes=*/kTileBytes), 3 * kMiB);
+  runnable_threads_per_core_ = 1.1;
+  cluster_.RunFor(10s);
+  EXPECT_GT(GuessFile(/*read_bytes=*/kTileBytes), 8 * kMiB);
+}
+
+TEST_F(GuessCreditTest, ContendedHostContinuesGuessesThatSucceed) {
+  AddHostWithLoad();
+  EXPECT_EQ(GuessFile(/*read_bytes=*/kMiB), kFileBytes);
+}
+
+TEST_F(GuessCreditTest, ContendedHostKeepsTheWindowOfAReplay) {
+  AddHostWithLoad();
+  EXPECT_GT(GuessFile(/*read_bytes=*/0, PrefetchKind::kReplay), 8 * kMiB);
+}
+
+TEST_F(GuessCreditTest, HostsThatCompeteForASiteWasteLittle) {
+  SetLinks(NodeKind::kGateway, {0, 5ms});
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  for (RenderHost& host : hosts_) {
+    const ReleasedFile file(std::make_shared<ViewReader>(*host.sites, file_.view), file_.attributes);
+    host.content->Prefetch(file, {0, kFileBytes}, PrefetchKind::kNeighbor);
+  }
+  cluster_.RunFor(15s);
+  EXPECT_LT(cluster_.GetMetric("client_prefetched_bytes_total"), kHostCount * 3 * kMiB);
+}
+
 TEST_F(GatewayOverflowTest, RemoteHostsDoNotUseGateways) {
   SetLinks(NodeKind::kGateway, {0, 5ms});
   AddHosts(kHostCount);

@@ -16,6 +16,7 @@ constexpr Duration kMaxGuessDelay = 2s;
 constexpr Duration kMaxUncontendedRetryDelay = 40ms;
 constexpr uint64_t kMinUncontendedRate = 8 * kMiB;
 constexpr Duration kUncontendedDuration = 10s;
+constexpr Duration kContendedDuration = 10s;
 
 }  // namespace
 
@@ -103,6 +104,7 @@ Task<Result<BufferList>> PrefetchSources::CallPrefetch(Address address, Prefetch
   const bool is_uncontended = response->retry_delay <= kMaxUncontendedRetryDelay &&
                               (response->bytes_per_second == 0 || response->bytes_per_second >= kMinUncontendedRate);
   few_competitors_end_time_ = is_uncontended ? runtime_.Now() + kUncontendedDuration : TimePoint::min();
+  many_competitors_end_time_ = is_uncontended ? TimePoint::min() : runtime_.Now() + kContendedDuration;
   if (response->retry_delay > Duration::zero()) {
     const Duration delay = std::min(response->retry_delay, kMaxGuessDelay);
     // The jitter separates hosts that have started together.

@@ -21,6 +21,8 @@ class PrefetchSources {
   bool AreSitesBusy() const { return runtime_.Now() < busy_end_time_; }
   // Whether the latest reply, a short time ago, has shown that few hosts compete for the spare capacity.
   bool HasFewCompetitors() const { return runtime_.Now() < few_competitors_end_time_; }
+  // Whether it has shown the opposite.
+  bool HasManyCompetitors() const { return runtime_.Now() < many_competitors_end_time_; }
 
   // Both make one attempt, and return all ranges of `request` or an error. The caller must run the task.
   // For data that may never be read. kOverloaded if the site has no spare capacity.
@@ -52,6 +54,7 @@ class PrefetchSources {
   std::map<Address, Source> sources_;
   TimePoint busy_end_time_ = TimePoint::min();
   TimePoint few_competitors_end_time_ = TimePoint::min();
+  TimePoint many_competitors_end_time_ = TimePoint::min();
 };
 
 }  // namespace rowan

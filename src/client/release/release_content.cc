@@ -16,6 +16,11 @@ constexpr uint64_t kSavedMessageBytes = 16 * kKiB;
 constexpr uint64_t kReservedCreditBytes = ReleaseContent::kInitialCreditBytes / 4;
 // Lets a host whose guesses have failed notice when they would succeed again.
 constexpr uint64_t kMissCreditPercent = 5;
+// Under contention, guesses may lose only 2.5 MiB of the initial credit, and a hit earns only the CPU time of the miss
+// that it has saved (journal/guesses-under-contention.md).
+constexpr uint64_t kWithheldCreditBytes = ReleaseContent::kInitialCreditBytes - 5 * kMiB / 2;
+constexpr uint64_t kContendedSavedMessageBytes = 8 * kKiB;
+constexpr uint64_t kContendedMissCreditPercent = 1;
 
 constexpr uint64_t kMaxResidentBytes = 256 * kMiB;
 constexpr Duration kResidenceTime = 20s;
@@ -96,7 +101,10 @@ Task<Result<BufferList>> ReleaseContent::Read(ReleasedFile file, ByteRange range
     offset += part.length;
   }
   read_missing(range.offset + range.length);
-  if (hit_bytes > 0) AddCredit(hit_bytes * kHitCreditPercent / 100 + kSavedMessageBytes);
+  if (hit_bytes > 0) {
+    AddCredit(IsContended() ? hit_bytes + kContendedSavedMessageBytes
+                            : hit_bytes * kHitCreditPercent / 100 + kSavedMessageBytes);
+  }
   co_return co_await ConcatenateReads(std::move(reads));
 }
 
@@ -129,7 +137,7 @@ Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, B
     co_return MakeError(ErrorCode::kCorrupt, "a site returned {} of the {} bytes at offset {} of inode {}", data.size(),
                         extended.length, extended.offset, file.content.inode);
   }
-  AddCredit(range.length * kMissCreditPercent / 100);
+  AddCredit(range.length * (IsContended() ? kContendedMissCreditPercent : kMissCreditPercent) / 100);
   prefetched_bytes_ += extended.length - range.length;
   disk_cache_.Insert(file.content, extended.offset, data);
   co_return data.Slice(range.offset - extended.offset, range.length);
@@ -159,9 +167,12 @@ Task<Result<BufferList>> ReleaseContent::ReadFromServer(ReleasedFile file, ByteR
 }
 
 void ReleaseContent::AddCredit(uint64_t bytes) {
-  const bool had_credit = HasCredit(PrefetchKind::kReplay);
+  const auto has_credit = [this] {
+    return std::pair(HasCredit(PrefetchKind::kReplay), HasCredit(PrefetchKind::kBackground));
+  };
+  const auto had_credit = has_credit();
   credit_bytes_ = std::min(credit_bytes_ + bytes, kMaxCreditBytes);
-  if (!had_credit && HasCredit(PrefetchKind::kReplay)) queue_or_window_changed_.NotifyAll();
+  if (has_credit() != had_credit) queue_or_window_changed_.NotifyAll();
 }
 
 void ReleaseContent::RestoreInitialCredit() {
@@ -226,9 +237,17 @@ bool ReleaseContent::IsShared(const QueuedRange& range, PrefetchKind kind) const
          cache_group_->HasOwner(range.file, range.offset);
 }
 
-bool ReleaseContent::HasCredit(PrefetchKind kind) const {
-  return kind == PrefetchKind::kStream ||
-         credit_bytes_ >= kMaskedBlockBytes + (kind == PrefetchKind::kNeighbor ? 0 : kReservedCreditBytes);
+bool ReleaseContent::IsContended() {
+  const TimePoint now = runtime_.Now();
+  return (cpu_contention_ && cpu_contention_->IsContended(now)) || sources_.HasManyCompetitors() ||
+         GetSaturationEndTime() > now;
+}
+
+bool ReleaseContent::HasCredit(PrefetchKind kind) {
+  if (kind == PrefetchKind::kStream) return true;
+  // A replay has the evidence of earlier tasks, and needs the credit as its window.
+  if (kind != PrefetchKind::kReplay && IsContended()) return credit_bytes_ >= kMaskedBlockBytes + kWithheldCreditBytes;
+  return credit_bytes_ >= kMaskedBlockBytes + (kind == PrefetchKind::kNeighbor ? 0 : kReservedCreditBytes);
 }
 
 TimePoint ReleaseContent::GetStartTime(PrefetchKind kind) {

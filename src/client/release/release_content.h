@@ -2,8 +2,9 @@
 // or a gateway.
 //
 // Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed pages
-// spend it, and reads earn it. Guesses also wait until a site has spare capacity. A failed prefetch is invisible,
-// because the read then asks the pool's site itself.
+// spend it, and reads earn it. While the host's cores or the sites are the bottleneck, most of the initial credit is
+// withheld, so guesses continue only as far as their hits pay for them. Guesses also wait until a site has spare
+// capacity. A failed prefetch is invisible, because the read then asks the pool's site itself.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -14,6 +15,7 @@
 
 #include "base/lru_cache.h"
 #include "client/read/view_reader.h"
+#include "client/release/cpu_contention.h"
 #include "client/release/disk_cache.h"
 #include "client/release/gap_filler.h"
 #include "client/release/gateway_overflow.h"
@@ -57,6 +59,7 @@ class ReleaseContent {
   // Lets reads go to gateways while the site queues.
   void EnableOverflow(std::string channel) { overflow_.emplace(sites_, std::move(channel), site_estimator_); }
   void EnableGapFilling() { gap_filler_.emplace(); }
+  void MonitorCpuContention(std::function<double()> measure_load) { cpu_contention_.emplace(std::move(measure_load)); }
 
   // `range` lies within the file.
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
@@ -71,6 +74,7 @@ class ReleaseContent {
   // For a new job, whose guesses should not pay for the failed ones of an earlier job.
   void RestoreInitialCredit();
   uint64_t credit_bytes() const { return credit_bytes_; }
+  bool HasCredit(PrefetchKind kind);
   bool AreSitesBusy() const { return sources_.AreSitesBusy() || GetSaturationEndTime() > runtime_.Now(); }
 
  private:
@@ -137,7 +141,8 @@ class ReleaseContent {
   std::deque<QueuedRange>& GetQueue(PrefetchKind kind) { return queues_[static_cast<size_t>(kind)]; }
   void Enqueue(QueuedRange range, PrefetchKind kind);
   bool IsShared(const QueuedRange& range, PrefetchKind kind) const;
-  bool HasCredit(PrefetchKind kind) const;
+  // Whether a wasted byte delays a read, on this host or on another.
+  bool IsContended();
   TimePoint GetStartTime(PrefetchKind kind);
   Task<> RunQueues();
   // Consumes the front of the queue of `kind`. The batch has no runs if the host already has what was consumed.
@@ -166,6 +171,7 @@ class ReleaseContent {
   PrefetchSources sources_{sites_, site_estimator_};
   std::optional<GatewayOverflow> overflow_;
   std::optional<GapFiller> gap_filler_;
+  std::optional<CpuContention> cpu_contention_;
   uint64_t window_bytes_ = 0;          // The cost of the requests in flight.
   WaitQueue queue_or_window_changed_;  // Or the credit has grown.
   TaskGroup fetches_;

@@ -67,8 +67,8 @@ void ReleasePrefetcher::RecordRead(const ReleasedFile& file, InodeId directory, 
       content_.Prefetch(file, {range.offset, length - preceding_bytes}, PrefetchKind::kNeighbor);
     }
     PrefetchDensePart(file, range.offset);
-    // Busy sites would rank regions only to refuse them.
-    next_request_.requests_regions = !content_.AreSitesBusy();
+    // The site would rank regions that it refuses, or that this host cannot fetch.
+    next_request_.requests_regions = !content_.AreSitesBusy() && content_.HasCredit(PrefetchKind::kBackground);
     if (next_request_.requests_regions) missed_.NotifyAll();
   }
 

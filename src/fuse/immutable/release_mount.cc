@@ -53,6 +53,7 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
     }
   }
   ReleaseContent content(sites, *disk_cache);
+  content.MonitorCpuContention(MeasureRunnableThreadsPerCore);
   if (options.uses_gateways) content.EnableOverflow(options.source_name);
   if (cache_group) content.SetCacheGroup(*cache_group);
   options.is_read_only = true;
