@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "cluster/grant_rules.h"
 #include "cluster/grant_table.h"
 #include "cluster/load_meter.h"
 #include "cluster/node_checker.h"
@@ -626,14 +627,32 @@ Status ClusterView::CheckAccess(const PeerIdentity& peer, GrantScope scope, cons
   if (state_->is_self_removed) return MakeError(ErrorCode::kUnavailable, "{} has been removed", self().name);
   if (peer.role != Role::kClient) return {};
   const Grant* grant = state_->grants.FindGrant(peer.name, scope, target_name);
-  if (grant != nullptr && (grant->is_writable || access == Access::kRead)) return {};
+  const bool is_sufficient = grant != nullptr && (grant->is_writable || access == Access::kRead);
+  if (is_sufficient && !IsPathGrant(*grant)) return {};
   if (state_->runtime.Now() >= state_->topology_expiry_time) {
     return MakeError(ErrorCode::kUnavailable, "{} knows no such grant for client {:?}, and cannot reach the catalog",
                      self().name, peer.name);
   }
+  if (is_sufficient) {
+    return MakeError(ErrorCode::kPermissionDenied, "the grant of client {:?} covers only {:?}, not all of the volume",
+                     peer.name, grant->target_name);
+  }
   return MakeError(ErrorCode::kPermissionDenied, "client {:?} has no {} grant for {} {:?}", peer.name,
                    access == Access::kRead ? "read" : "write", scope == GrantScope::kVolume ? "volume" : "channel",
                    target_name);
+}
+
+Result<const Grant*> ClusterView::CheckTreeAccess(const PeerIdentity& peer, const VolumeInfo& volume,
+                                                  Access access) const {
+  const Grant* grant = FindVolumeGrant(peer, volume.name);
+  if (grant != nullptr && IsPathGrant(*grant) && (grant->is_writable || access == Access::kRead)) {
+    if (grant->tree_volume == volume.id) return grant;
+    return MakeError(HasCatalogContact() ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+                     "the grant of client {:?} on {:?} is for an earlier volume of that name", peer.name,
+                     grant->target_name);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckAccess(peer, GrantScope::kVolume, volume.name, access));
+  return static_cast<const Grant*>(nullptr);
 }
 
 bool ClusterView::IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const {

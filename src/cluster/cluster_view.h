@@ -99,8 +99,11 @@ class ClusterView {
   void ForgetVolume(VolumeId volume);
 
   // Servers and administrators pass; a client needs a grant. Cheap enough for every request. Without recent contact
-  // with the catalog a missing grant is kUnavailable, so that the client tries another server.
+  // with the catalog a missing grant is kUnavailable, so that the client tries another server. A path grant
+  // does not suffice.
   Status CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name, Access access) const;
+  // The same for a request that confines the client of a path grant itself. Returns that grant, and otherwise null.
+  Result<const Grant*> CheckTreeAccess(const PeerIdentity& peer, const VolumeInfo& volume, Access access) const;
   bool IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const;
   bool HasVolumeRight(const PeerIdentity& peer, const std::string& volume_name, bool Grant::* right) const;
   // Null if there is none, and for a peer that is not a client. Valid until the topology changes.

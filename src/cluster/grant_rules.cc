@@ -1,5 +1,6 @@
 #include "cluster/grant_rules.h"
 
+#include <absl/strings/ascii.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -7,11 +8,45 @@
 #include "cluster/name_rules.h"
 
 namespace rowan {
+namespace {
 
-bool HasPattern(const Grant& grant) { return grant.target_name.find('*') != std::string::npos; }
+constexpr size_t kMaxTreePathBytes = 4095;
+
+Status ValidatePathGrant(const Grant& grant) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("volume", GetTargetName(grant)));
+  const std::string path = GetTreePath(grant);
+  if (!path.starts_with('/') || path.size() > kMaxTreePathBytes || std::ranges::any_of(path, absl::ascii_iscntrl)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid path {:?}: expected an absolute one of at most {} bytes, without control characters",
+                     path.substr(0, 128), kMaxTreePathBytes);
+  }
+  if (grant.scope != GrantScope::kVolume || grant.may_snapshot || grant.may_publish || grant.may_mirror) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--snapshot, --publish and --mirror cannot be limited to the directory {:?}", grant.target_name);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string GetTargetName(const Grant& grant) {
+  return grant.target_name.substr(0, IsPathGrant(grant) ? grant.target_name.find(':') : std::string::npos);
+}
+
+std::string GetTreePath(const Grant& grant) {
+  return IsPathGrant(grant) ? grant.target_name.substr(grant.target_name.find(':') + 1) : std::string();
+}
+
+bool HaveSameTarget(const Grant& left, const Grant& right) {
+  return left.client_name == right.client_name && left.scope == right.scope &&
+         GetTargetName(left) == GetTargetName(right);
+}
+
+bool HasPattern(const Grant& grant) { return !IsPathGrant(grant) && grant.target_name.find('*') != std::string::npos; }
 
 // A valid target has no special character of fnmatch other than '*'. Most patterns are decided by their prefix.
 bool CoversTarget(const Grant& grant, const std::string& target_name) {
+  if (IsPathGrant(grant)) return GetTargetName(grant) == target_name;
   const std::string& pattern = grant.target_name;
   const auto [pattern_rest, name_rest] =
       std::ranges::mismatch(pattern, target_name, [](char left, char right) { return left == right && left != '*'; });
@@ -32,6 +67,7 @@ bool HasPrecedence(const Grant& grant, const Grant& other) {
 }
 
 Status ValidateGrant(const Grant& grant) {
+  if (IsPathGrant(grant)) return ValidatePathGrant(grant);
   std::string example_name = grant.target_name;
   std::ranges::replace(example_name, '*', 'x');
   if (const Status status = ValidateName(GetScopeName(grant.scope), example_name); !status.ok()) {

@@ -1,5 +1,6 @@
 // What a grant means. Its target is a name, or a pattern in which each '*' matches any characters. Of a client's grants
-// that cover a volume or channel, only the one with the highest precedence applies.
+// that cover a volume or channel, only the one with the highest precedence applies. A path grant names one volume, and
+// no pattern of its client covers that.
 #pragma once
 
 #include <string>
@@ -7,6 +8,14 @@
 #include "rpc/schema/topology.h"
 
 namespace rowan {
+
+inline bool IsPathGrant(const Grant& grant) { return grant.tree_root != InodeId(); }
+// The name or pattern, without the path of a path grant.
+std::string GetTargetName(const Grant& grant);
+// Empty unless it is a path grant.
+std::string GetTreePath(const Grant& grant);
+// Whether one grant replaces the other.
+bool HaveSameTarget(const Grant& left, const Grant& right);
 
 bool HasPattern(const Grant& grant);
 bool CoversTarget(const Grant& grant, const std::string& target_name);

@@ -13,7 +13,7 @@ GrantTable::GrantTable(const std::vector<Grant>& grants) {
     if (HasPattern(grant)) {
       targets.patterns.insert(std::ranges::upper_bound(targets.patterns, grant, HasPrecedence), grant);
     } else {
-      targets.by_name[grant.target_name] = grant;
+      targets.by_name[GetTargetName(grant)] = grant;
     }
   }
 }
@@ -44,6 +44,10 @@ std::optional<Grant> FindGrant(const std::vector<Grant>& grants, const std::stri
 Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string& client_name,
                              const std::string& volume_name) {
   const std::optional<Grant> grant = FindGrant(grants, client_name, GrantScope::kVolume, volume_name);
+  if (grant && IsPathGrant(*grant)) {
+    return MakeError(ErrorCode::kPermissionDenied, "to publish volume {:?}, client {:?} needs a grant on all of it",
+                     volume_name, client_name);
+  }
   if (grant && !grant->squashes_root) {
     return {};
   }

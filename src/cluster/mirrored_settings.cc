@@ -9,7 +9,7 @@ namespace {
 
 // Whether some name matches both targets.
 bool HaveCommonTarget(const Grant& pattern, const Grant& other) {
-  if (!HasPattern(other)) return CoversTarget(pattern, other.target_name);
+  if (!HasPattern(other)) return CoversTarget(pattern, GetTargetName(other));
   // The wildcards absorb the middle parts, so only the text before the first and after the last can conflict.
   const auto get_prefix = [](std::string_view target) { return target.substr(0, target.find('*')); };
   const auto get_suffix = [](std::string_view target) { return target.substr(target.rfind('*') + 1); };
@@ -50,7 +50,7 @@ void AddPublisherVolumeGrants(const std::vector<Grant>& grants, const Release& r
     }
     for (const ReleasedVolume& volume : release.volumes) {
       const std::optional<Grant> grant = FindGrant(grants, publisher.client_name, GrantScope::kVolume, volume.name);
-      if (grant) {
+      if (grant && !IsPathGrant(*grant)) {
         AddGrantWithOverrides(grants, *grant, settings);
       }
     }
@@ -84,6 +84,11 @@ MirroredSettings SelectMirroredSettings(const VolumeInfo& volume, const std::vec
                                         const std::vector<ChannelOverview>& channels) {
   MirroredSettings settings;
   AddCoveringGrants(grants, GrantScope::kVolume, volume.name, settings);
+  // A path grant for an earlier volume of that name has no effect, and must gain none at a promotion.
+  std::erase_if(settings.entries, [&](const MirroredSetting& setting) {
+    const auto& grant = std::get<Grant>(setting);
+    return IsPathGrant(grant) && grant.tree_volume != volume.id;
+  });
   const auto is_volume = [&](const ReleasedVolume& released) { return released.view.volume == volume.id; };
   for (const ChannelOverview& channel : channels) {
     for (const ReleaseOverview& overview : channel.releases) {
@@ -113,7 +118,8 @@ void AddUserQuotas(const UserQuotaPage& page, MirroredSettings& settings) {
 Status ValidateSettings(const MirroredSettings& settings) {
   for (const Grant& grant : ListEntries<Grant>(settings)) {
     ROWAN_RETURN_IF_ERROR(ValidateName("client", grant.client_name));
-    std::string example_name = grant.target_name;
+    if (IsPathGrant(grant)) ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
+    std::string example_name = GetTargetName(grant);
     std::ranges::replace(example_name, '*', 'x');
     ROWAN_RETURN_IF_ERROR(ValidateName(GetScopeName(grant.scope), example_name));
   }
@@ -145,10 +151,6 @@ std::set<std::string> ListReleasedChannels(const MirroredSettings& settings) {
   std::set<std::string> channels;
   for (const MirroredRelease& release : ListEntries<MirroredRelease>(settings)) channels.insert(release.channel);
   return channels;
-}
-
-bool HaveSameTarget(const Grant& left, const Grant& right) {
-  return left.client_name == right.client_name && left.scope == right.scope && left.target_name == right.target_name;
 }
 
 const Grant* FindGrantForTarget(const MirroredSettings& settings, const Grant& grant) {

@@ -33,8 +33,6 @@ std::vector<Entry> ListEntries(const MirroredSettings& settings) {
   return entries;
 }
 std::set<std::string> ListReleasedChannels(const MirroredSettings& settings);
-// Whether both are for one client and target, so that setting one replaces the other.
-bool HaveSameTarget(const Grant& left, const Grant& right);
 // The grant that has the client and target of `grant`, or null.
 const Grant* FindGrantForTarget(const MirroredSettings& settings, const Grant& grant);
 

@@ -1,6 +1,7 @@
 #include "cluster/recovery_commands.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "cluster/grant_rules.h"
@@ -11,24 +12,30 @@ namespace {
 
 using Words = std::vector<std::string>;
 
+constexpr const char* kEscapedQuote = "'\\''";
+
 // The parsers below accept too much, because ParseRecoveryCommands formats their results again and compares.
 uint64_t ParseNumber(const std::string& word) {
   uint64_t number = 0;
   return absl::SimpleAtoi(word, &number) ? number : 0;
 }
 
-Grant ParseGrant(const Words& words) {
+// The path of a path grant may contain any word.
+Grant ParseGrant(const std::string& command) {
+  const size_t begin = std::min(command.find('\''), command.size() - 1) + 1;
+  const size_t end = std::clamp(command.rfind('\''), begin, command.size());
+  Words words = absl::StrSplit(command.substr(0, begin) + command.substr(end), ' ');
+  words.resize(std::max<size_t>(words.size(), 8));
   const auto has_option = [&](std::string_view option) { return std::ranges::count(words, option) > 0; };
-  std::string target_name = words[5];
-  std::erase(target_name, '\'');
   return {.client_name = words[3],
           .scope = has_option("--channel") ? GrantScope::kChannel : GrantScope::kVolume,
-          .target_name = std::move(target_name),
+          .target_name = absl::StrReplaceAll(command.substr(begin, end - begin), {{kEscapedQuote, "'"}}),
           .is_writable = has_option("--write"),
           .squashes_root = has_option("--root-squash"),
           .may_snapshot = has_option("--snapshot"),
           .may_publish = has_option("--publish"),
-          .may_mirror = has_option("--mirror")};
+          .may_mirror = has_option("--mirror"),
+          .tree_root = InodeId(words[6] == "--inode" ? ParseNumber(words[7]) : 0)};
 }
 
 MirroredRelease ParsePublish(const Words& words) {
@@ -51,13 +58,17 @@ MirroredQuota ParseQuota(const Words& words) {
 
 // Only the target can contain a character that a shell would expand.
 std::string FormatGrantTarget(const Grant& grant) {
-  return fmt::format("{} --{} '{}'", grant.client_name, GetScopeName(grant.scope), grant.target_name);
+  return fmt::format("{} --{} '{}'", grant.client_name, GetScopeName(grant.scope),
+                     absl::StrReplaceAll(grant.target_name, {{"'", kEscapedQuote}}));
 }
 
 std::string MakeGrantCommand(const Grant& grant) {
-  return fmt::format("rowan access grant {}{}{}{}{}{}", FormatGrantTarget(grant), grant.is_writable ? " --write" : "",
-                     grant.squashes_root ? " --root-squash" : "", grant.may_snapshot ? " --snapshot" : "",
-                     grant.may_publish ? " --publish" : "", grant.may_mirror ? " --mirror" : "");
+  // A mirror keeps the inode numbers, and the path may lead to another directory by now.
+  const std::string inode_option = IsPathGrant(grant) ? fmt::format(" --inode {}", grant.tree_root.value()) : "";
+  return fmt::format("rowan access grant {}{}{}{}{}{}{}", FormatGrantTarget(grant), inode_option,
+                     grant.is_writable ? " --write" : "", grant.squashes_root ? " --root-squash" : "",
+                     grant.may_snapshot ? " --snapshot" : "", grant.may_publish ? " --publish" : "",
+                     grant.may_mirror ? " --mirror" : "");
 }
 
 std::string MakePublishCommand(const MirroredRelease& release, bool allows_unfinished) {
@@ -104,7 +115,7 @@ Result<MirroredSettings> ParseRecoveryCommands(const std::vector<std::string>& c
     Words words = absl::StrSplit(command, ' ');
     words.resize(std::max<size_t>(words.size(), 6));
     if (command.starts_with("rowan access grant ")) {
-      entries.emplace_back(ParseGrant(words));
+      entries.emplace_back(ParseGrant(command));
     } else if (command.starts_with("rowan release publish ")) {
       entries.emplace_back(ParsePublish(words));
     } else if (command.starts_with("rowan release retain ") && !entries.empty() &&

@@ -1,5 +1,6 @@
 #include "gateway/gateway_server.h"
 
+#include "cluster/grant_rules.h"
 #include "gateway/delegation_handlers.h"
 #include "gateway/gateway_admission.h"
 #include "gateway/gateway_worker.h"
@@ -15,7 +16,9 @@ namespace rowan {
 struct GatewayServer::State {
   Task<Result<VolumeInfo>> HandleFindVolume(const PeerIdentity& peer, FindVolumeRequest request) {
     // The grant is checked first, so that a refusal does not reveal whether the volume exists.
-    ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, request.name, Access::kRead));
+    if (context.cluster.FindVolumeGrant(peer, request.name) == nullptr) {
+      ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, request.name, Access::kRead));
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await context.cluster.FindVolumeByName(std::move(request.name)));
     // A mount keeps this answer, so it must not come from an old grant. The catalog has just answered, so a heartbeat
     // is about to succeed.
@@ -23,8 +26,19 @@ struct GatewayServer::State {
       context.cluster.RequestHeartbeat();
       co_return MakeError(ErrorCode::kUnavailable, "{} has no current grants yet", context.cluster.self().name);
     }
-    volume.is_root_squashed = context.cluster.IsRootSquashed(peer, volume.name);
+    ROWAN_CO_RETURN_IF_ERROR(ApplyGrant(peer, volume));
     co_return volume;
+  }
+
+  // Checks that `peer` may read some of `volume`, and sets the fields that depend on its grant.
+  Status ApplyGrant(const PeerIdentity& peer, VolumeInfo& volume) const {
+    ROWAN_ASSIGN_OR_RETURN(const Grant* path_grant, context.cluster.CheckTreeAccess(peer, volume, Access::kRead));
+    volume.is_root_squashed = context.cluster.IsRootSquashed(peer, volume.name);
+    if (path_grant != nullptr) {
+      volume.tree_root = path_grant->tree_root;
+      volume.tree_path = GetTreePath(*path_grant);
+    }
+    return {};
   }
 
   Task<Result<std::vector<VolumeInfo>>> HandleListVolumes(const PeerIdentity& peer, ListGrantedVolumesRequest) {
@@ -35,7 +49,7 @@ struct GatewayServer::State {
     }
     std::vector<VolumeInfo> volumes;
     for (VolumeOverview& overview : *overviews) {
-      const Status access = context.cluster.CheckAccess(peer, GrantScope::kVolume, overview.info.name, Access::kRead);
+      const Status access = ApplyGrant(peer, overview.info);
       if (IsRetryable(access.code)) {
         co_return access;
       }
@@ -47,8 +61,8 @@ struct GatewayServer::State {
   }
 
   Task<Result<VolumeInfo>> FindGrantedVolume(const PeerIdentity& peer, VolumeId id) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(id));
-    ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, Access::kRead));
+    ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await context.cluster.FindVolume(id));
+    ROWAN_CO_RETURN_IF_ERROR(ApplyGrant(peer, volume));
     co_return volume;
   }
 
@@ -56,7 +70,6 @@ struct GatewayServer::State {
     constexpr Duration kShardTimeout = 1500ms;  // A server must answer within 2 s (I8).
     ClusterView& cluster = context.cluster;
     ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await FindGrantedVolume(peer, request.volume));
-    volume.is_root_squashed = cluster.IsRootSquashed(peer, volume.name);
     // A deletion waits for this gateway for as long as the contact lasts, which must include the kernel's timeout.
     if (cluster.HasCatalogContact(kVolumeNameTimeout)) co_return volume;
     // It also tells a mount that `is_root_squashed` may come from an old grant.

@@ -1,8 +1,10 @@
 #include "gateway/gateway_worker.h"
 
 #include "base/checksum.h"
+#include "cluster/grant_rules.h"
 #include "cluster/light_links.h"
 #include "cluster/load_meter.h"
+#include "gateway/confined_requests.h"
 #include "gateway/session_balancer.h"
 #include "gateway/squashed_reads.h"
 #include "rpc/client_throttle.h"
@@ -15,6 +17,7 @@ namespace {
 constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
 constexpr size_t kMaxReturnedKeyCount = 64;
+constexpr size_t kTreeCacheBytes = 1 * kMiB;
 // Shorter than the effect of SessionBalancer::RecordFailure.
 constexpr Duration kAttachRetryInterval = 5s;
 
@@ -81,14 +84,20 @@ std::vector<Remote<GatewayWorker>> GatewayWorker::Shared::ListWorkers() {
   return workers;
 }
 
-GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
+GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group, InodeId tree_root)
     : group(group),
-      validator(worker.context_, group, worker.shared_.options.validation),
+      validator(worker.context_, group, worker.shared_.options.validation, tree_root),
       attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
-                 worker.GetAttachFunction(group)),
+                 worker.GetAttachFunction(group, /*is_for_tree=*/tree_root != InodeId())),
       writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.uploads,
              worker.shared_.options.packing, worker.short_write_gate_, worker.write_counters_),
       recalls(worker.context_, group) {}
+
+GatewayWorker::TreeLink::TreeLink(GatewayWorker& worker, TreeKey key)
+    : key(key),
+      shard(worker, key.group, key.root),
+      answers(kTreeCacheBytes),
+      file_reader(worker.context_.runtime, worker.payload_, kTreeCacheBytes, "gateway") {}
 
 GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
     : context_(context),
@@ -118,7 +127,8 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
   server.Register(this, &GatewayWorker::HandleWaitForLock);
 }
 
-Attachment::AttachFunction GatewayWorker::GetAttachFunction(GroupId group) {
+Attachment::AttachFunction GatewayWorker::GetAttachFunction(GroupId group, bool is_for_tree) {
+  if (!main_worker_ && is_for_tree) return [this, group] { return GetLink(group).attachment.GetGeneration(); };
   if (!main_worker_) return nullptr;
   return [this, main_worker = *main_worker_, group] {
     return main_worker.Call(
@@ -129,11 +139,13 @@ Attachment::AttachFunction GatewayWorker::GetAttachFunction(GroupId group) {
 Task<> GatewayWorker::ReturnLeases() {
   TaskGroup returns;
   for (auto& [group, link] : links_) returns.Spawn(link.validator.leases().Close());
+  for (auto& [key, tree] : tree_links_) returns.Spawn(tree.shard.validator.leases().Close());
   co_await returns.Join();
 }
 
 Task<Result<Generation>> GatewayWorker::HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.volume, Access::kRead, kAcceptPathGrant));
   Result<Generation> generation = co_await route.link->attachment.GetGeneration();
   TaskGroup& reports = route.link->failure_reports;
   if (!generation.ok() && reports.size() == 0) reports.Spawn(ReportFailureUntilAttached(route.link->attachment));
@@ -150,14 +162,17 @@ Task<> GatewayWorker::ReportFailureUntilAttached(Attachment& attachment) {
 
 Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {
   const VolumeId volume = request.query.view.volume;
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, volume, Access::kRead, kAcceptPathGrant));
   if (std::holds_alternative<ListTransactionsQuery>(request.query.query)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
   }
   Validator& validator = route.link->validator;
-  if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(validator, answers_, request));
+  AnswerCache& answers = GetAnswerCache(route);
+  if (route.tree != nullptr) ConfineQuery(request.query.query);
+  if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(validator, answers, request));
   ++query_count_;
-  ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await validator.AnswerClient(answers_, std::move(request)));
+  ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await validator.AnswerClient(answers, std::move(request)));
   if (auto* usage = response.answer.ok() ? std::get_if<VolumeUsage>(&*response.answer) : nullptr) {
     usage->cluster_available_bytes = GetAvailableBytes(context_.cluster, volume);
   }
@@ -167,20 +182,28 @@ Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& pee
 // Not a coroutine, so that a read whose route is known has one frame less.
 Task<Result<ReadResponse>> GatewayWorker::HandleRead(const PeerIdentity& peer, ReadRequest request) {
   if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(request.view.volume)) {
-    const Result<VolumeRoute> route = GetRoute(peer, *volume, Access::kRead);
-    if (route.ok() && !route->is_root_squashed) return file_reader_.Read(route->link->validator, request);
+    const Result<VolumeRoute> route = GetRoute(peer, *volume, Access::kRead, kAcceptPathGrant);
+    if (route.ok() && !route->is_root_squashed && route->tree == nullptr) {
+      return file_reader_.Read(route->link->validator, request);
+    }
   }
   return ResolveRouteAndRead(peer, request);
 }
 
 Task<Result<ReadResponse>> GatewayWorker::ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request,
                                                               const FileReader::Delegate* delegate) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.view.volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.view.volume, Access::kRead, kAcceptPathGrant));
   if (route.is_root_squashed) {
     const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
-    ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(route.link->validator, answers_, query));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(route.link->validator, GetAnswerCache(route), query));
   }
-  co_return co_await file_reader_.Read(route.link->validator, request, delegate);
+  // The map of a snapshot is cached without a lease, but its file may have left the tree since.
+  if (route.tree != nullptr && request.view.snapshot) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckInodeInTree(route.link->validator, request.view, request.inode));
+  }
+  FileReader& reader = route.tree != nullptr ? route.tree->file_reader : file_reader_;
+  co_return co_await reader.Read(route.link->validator, request, delegate);
 }
 
 Task<Result<ReadResponse>> GatewayWorker::HandleReadRelease(const PeerIdentity& peer, ReadReleaseRequest request) {
@@ -214,7 +237,8 @@ Task<Result<PlanReadResponse>> GatewayWorker::HandlePlanRead(const PeerIdentity&
 
 Task<Result<UploadReservation>> GatewayWorker::HandleReserveUploads(const PeerIdentity& peer,
                                                                     ReserveUploadsRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kWrite));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.volume, Access::kWrite, kAcceptPathGrant));
   if (!KnowsAllRevocations(request.known_revocation_count)) {
     co_return MakeError(ErrorCode::kUnavailable, "{:?} knows only {} revoked certificates", peer.name,
                         request.known_revocation_count);
@@ -234,9 +258,9 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
     context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }
   const bool is_write = std::holds_alternative<WriteData>(mutation.operation);
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const VolumeRoute route,
-      co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation), /*accepts_mirror_grant=*/is_write));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation),
+                                                  {.has_mirror_grant = is_write, .has_path_grant = true}));
   mutation.needs_mirror_round = is_write && route.may_mirror;
   mutation.principal = GetPrincipal(peer);
   mutation.client_name = IsAudited(mutation.operation) ? std::string_view(peer.name) : std::string_view();
@@ -246,6 +270,7 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   if (mutation.privilege > Privilege::kNobody) mutation.privilege = Privilege::kNobody;
   // Leased answers would bypass CheckSquashedQuery.
   if (route.is_root_squashed) mutation.requests_leases = false;
+  ConfineMutation(mutation, route.tree != nullptr ? route.tree->key.root : InodeId());
   co_return co_await route.link->writes.Apply(peer, std::move(request));
 }
 
@@ -256,20 +281,23 @@ Task<Result<Version>> GatewayWorker::HandleRenewSession(const PeerIdentity& peer
     co_return MakeError(ErrorCode::kTooLarge, "{} held inodes exceed {}", request.report.held_inodes.size(),
                         kMaxHeldInodeCount);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, volume, Access::kRead, kAcceptPathGrant));
   Result<Version> version = co_await route.link->attachment.RenewSession(std::move(request.report));
   if (version.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume);
   co_return version;
 }
 
 Task<Result<LeaseUpdate>> GatewayWorker::HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.volume, Access::kRead, kAcceptPathGrant));
   Result<LeaseUpdate> update = co_await route.link->validator.leases().HandleSync(request.sync);
   if (update.code() != ErrorCode::kStale || request.sync.kind == LeaseSyncKind::kRenew) co_return update;
   // The session may have moved here from the worker that granted its leases. Every revocation of that worker would wait
   // until they expire, if the client could no longer reach it (journal/create-queue.md).
-  const auto forward = [group = route.link->group, sync = request.sync](GatewayWorker& worker) {
-    return worker.HandleForwardedSync(group, sync);
+  const TreeKey key = route.tree != nullptr ? route.tree->key : TreeKey{route.link->group};
+  const auto forward = [key, sync = request.sync](GatewayWorker& worker) {
+    return worker.HandleForwardedSync(key, sync);
   };
   for (const Remote<GatewayWorker>& worker : shared_.ListWorkers()) {
     if (update.code() == ErrorCode::kStale) update = co_await worker.Call(context_.runtime, forward);
@@ -277,46 +305,64 @@ Task<Result<LeaseUpdate>> GatewayWorker::HandleSyncLeases(const PeerIdentity& pe
   co_return update;
 }
 
-Task<Result<LeaseUpdate>> GatewayWorker::HandleForwardedSync(GroupId group, LeaseSync sync) {
-  const auto link = links_.find(group);
-  if (link == links_.end()) co_return MakeError(ErrorCode::kStale, "no lease holder for shard {}", group);
+Task<Result<LeaseUpdate>> GatewayWorker::HandleForwardedSync(TreeKey key, LeaseSync sync) {
+  if (const auto tree = tree_links_.find(key); tree != tree_links_.end()) {
+    co_return co_await tree->second.shard.validator.leases().HandleSync(sync);
+  }
+  const auto link = key.root ? links_.end() : links_.find(key.group);
+  if (link == links_.end()) co_return MakeError(ErrorCode::kStale, "no lease holder for shard {}", key.group);
   co_return co_await link->second.validator.leases().HandleSync(sync);
 }
 
 Task<Result<RecallNotice>> GatewayWorker::HandleWatchRecalls(const PeerIdentity& peer, WatchRecallsRequest request) {
   request.principal = GetPrincipal(peer);
   const VolumeId volume = request.volume;
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, volume, Access::kRead, kAcceptPathGrant));
   Result<RecallNotice> notice = co_await route.link->recalls.ForwardWatch(std::move(request));
   if (notice.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume);
   co_return notice;
 }
 
 Task<Result<RecallState>> GatewayWorker::HandleRecall(const PeerIdentity& peer, RecallRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.volume, Access::kRead, kAcceptPathGrant));
+  if (route.tree != nullptr) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckInodeInTree(route.link->validator, {request.volume}, request.inode));
+  }
   co_return co_await route.link->recalls.ForwardRecall(request);
 }
 
 Task<Result<bool>> GatewayWorker::HandleWaitForLock(const PeerIdentity& peer, WaitForLockRequest request) {
   request.principal = GetPrincipal(peer);
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.volume, Access::kRead, kAcceptPathGrant));
+  if (route.tree != nullptr) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckInodeInTree(route.link->validator, {request.volume}, request.inode));
+  }
   co_return co_await route.link->recalls.ForwardLockWait(request);
 }
 
 Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerIdentity& peer, VolumeId volume_id,
-                                                                     Access access, bool accepts_mirror_grant) {
+                                                                     Access access, AcceptedGrants accepted) {
   if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id)) {
-    co_return GetRoute(peer, *volume, access, accepts_mirror_grant);
+    co_return GetRoute(peer, *volume, access, accepted);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.cluster.FindVolume(volume_id));
-  co_return GetRoute(peer, volume, access, accepts_mirror_grant);
+  co_return GetRoute(peer, volume, access, accepted);
 }
 
 Result<GatewayWorker::VolumeRoute> GatewayWorker::GetRoute(const PeerIdentity& peer, const VolumeInfo& volume,
-                                                           Access access, bool accepts_mirror_grant) {
+                                                           Access access, AcceptedGrants accepted) {
   const Grant* grant = context_.cluster.FindVolumeGrant(peer, volume.name);
-  if (grant == nullptr ||
-      !(access == Access::kRead || grant->is_writable || (accepts_mirror_grant && grant->may_mirror))) {
+  if (grant != nullptr && IsPathGrant(*grant) && accepted.has_path_grant) {
+    ROWAN_RETURN_IF_ERROR(context_.cluster.CheckTreeAccess(peer, volume, access));
+    const TreeKey key{volume.group, volume.id, grant->tree_root};
+    TreeLink& tree = tree_links_.try_emplace(key, *this, key).first->second;
+    return VolumeRoute{.link = &tree.shard, .is_root_squashed = grant->squashes_root, .tree = &tree};
+  }
+  if (grant == nullptr || IsPathGrant(*grant) ||
+      !(access == Access::kRead || grant->is_writable || (accepted.has_mirror_grant && grant->may_mirror))) {
     // It passes only for a server or an administrator, which needs no grant.
     ROWAN_RETURN_IF_ERROR(context_.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
     return VolumeRoute{&GetLink(volume.group)};

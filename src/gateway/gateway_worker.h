@@ -43,7 +43,7 @@ class GatewayWorker final : public Worker {
 
  private:
   struct ShardLink {
-    ShardLink(GatewayWorker& worker, GroupId group);
+    ShardLink(GatewayWorker& worker, GroupId group, InodeId tree_root = {});
 
     const GroupId group;
     Validator validator;
@@ -53,11 +53,37 @@ class GatewayWorker final : public Worker {
     TaskGroup failure_reports;
   };
 
+  struct TreeKey {
+    GroupId group;
+    VolumeId volume;
+    InodeId root;
+
+    auto operator<=>(const TreeKey&) const = default;
+  };
+
+  // Serves the path grants of one directory. Its caches and leases have only what the shard has answered for them.
+  struct TreeLink {
+    TreeLink(GatewayWorker& worker, TreeKey key);
+
+    const TreeKey key;
+    ShardLink shard;
+    AnswerCache answers;
+    FileReader file_reader;
+  };
+
+  // The grants that permit a request, besides those for the whole volume.
+  struct AcceptedGrants {
+    bool has_mirror_grant;
+    bool has_path_grant;  // The handler must then confine the request to VolumeRoute::tree.
+  };
+  static constexpr AcceptedGrants kAcceptPathGrant{.has_path_grant = true};
+
   struct VolumeRoute {
     ShardLink* link = nullptr;
     // Both are decided together with the grant, because a volume that was just looked up need not be in the cache.
     bool is_root_squashed = false;
     bool may_mirror = false;
+    TreeLink* tree = nullptr;  // For a path grant. `link` is then its own.
   };
 
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request);
@@ -74,16 +100,17 @@ class GatewayWorker final : public Worker {
   Task<Result<bool>> HandleWaitForLock(const PeerIdentity& peer, WaitForLockRequest request);
 
   ShardLink& GetLink(GroupId group) { return links_.try_emplace(group, *this, group).first->second; }
-  Attachment::AttachFunction GetAttachFunction(GroupId group);
+  Attachment::AttachFunction GetAttachFunction(GroupId group, bool is_for_tree);
   Task<> ReportFailureUntilAttached(Attachment& attachment);
-  Task<Result<LeaseUpdate>> HandleForwardedSync(GroupId group, LeaseSync sync);
-  // Both check the peer's grant, and find the volume's shard. With `accepts_mirror_grant`, that grant permits `access`.
+  Task<Result<LeaseUpdate>> HandleForwardedSync(TreeKey key, LeaseSync sync);
+  // Both check the peer's grant, and find the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access,
-                                         bool accepts_mirror_grant = false);
+                                         AcceptedGrants accepted = {});
   Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access,
-                               bool accepts_mirror_grant = false);
+                               AcceptedGrants accepted = {});
   Task<Result<ReadResponse>> ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request,
                                                  const FileReader::Delegate* delegate = nullptr);
+  AnswerCache& GetAnswerCache(const VolumeRoute& route) { return route.tree ? route.tree->answers : answers_; }
   bool KnowsAllRevocations(uint64_t known_count) const;
 
   NodeContext context_;
@@ -98,6 +125,7 @@ class GatewayWorker final : public Worker {
   FileReader file_reader_;
   ReleasedViews released_views_{context_.runtime, context_.cluster};
   std::map<GroupId, ShardLink> links_;
+  std::map<TreeKey, TreeLink> tree_links_;
   CallReceiver<GatewayWorker> receiver_{context_.runtime, *this};
 };
 

@@ -14,9 +14,10 @@ size_t EstimateAnswerCost(const Query& query) { return GetProperties(query).answ
 
 }  // namespace
 
-Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
+Validator::Validator(NodeContext context, GroupId group, BatcherOptions options, InodeId tree_root)
     : context_(context),
       group_(group),
+      tree_root_(tree_root),
       leased_answer_count_(context.runtime.metrics().GetValue("gateway_leased_answers_total")),
       term_poll_count_(context.runtime.metrics().GetValue("gateway_term_polls_total")),
       batch_timeout_(options.timeout),
@@ -30,6 +31,7 @@ Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
       }) {}
 
 Task<Result<VersionedAnswer>> Validator::RunQuery(ViewQuery query) {
+  query.tree_root = tree_root_;
   const size_t cost = EstimateAnswerCost(query.query);
   return queries_.Submit(std::move(query), cost);
 }
@@ -76,6 +78,11 @@ Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::v
   std::vector<Result<VersionedAnswer>> results;
   results.reserve(response->answers.size());
   for (VersionedAnswer& answer : response->answers) {
+    // A move out of the tree would not revoke a lease. The revocation of a watch brings nothing but a new query.
+    if (tree_root_ && results.size() < request.queries.size() &&
+        !std::holds_alternative<WatchInodeQuery>(request.queries[results.size()].query)) {
+      answer.lease.reset();
+    }
     if (answer.answer.code() == ErrorCode::kVolumeMoved && results.size() < request.queries.size()) {
       context_.cluster.ForgetVolume(request.queries[results.size()].view.volume);
     }

@@ -18,7 +18,8 @@ inline constexpr BatcherOptions kDefaultValidationOptions{.max_in_flight = 2, .m
 
 class Validator final : public MapSource {
  public:
-  Validator(NodeContext context, GroupId group, BatcherOptions options);
+  // Every query gets `tree_root`, whatever its sender has set.
+  Validator(NodeContext context, GroupId group, BatcherOptions options, InodeId tree_root = {});
 
   // The outer error is kTooLarge if the answer alone exceeds what the leader sends in one message.
   Task<Result<VersionedAnswer>> RunQuery(ViewQuery query) override;
@@ -37,6 +38,7 @@ class Validator final : public MapSource {
 
   NodeContext context_;
   GroupId group_;
+  const InodeId tree_root_;
   uint64_t& leased_answer_count_;
   uint64_t& term_poll_count_;
   bool allows_term_polls_ = false;

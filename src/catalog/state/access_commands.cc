@@ -31,6 +31,18 @@ Status ValidateLimitKey(const Topology& topology, std::string_view key) {
   return MakeError(ErrorCode::kInvalidArgument, "invalid user id {:?}", name.substr(0, kMaxNameBytes));
 }
 
+// The pattern would give the whole volume wherever the path grant is missing: in a mirror's recovery, or for a program
+// of release 0.4.
+Status CheckNoPatternOverPath(const Grant& pattern, const Grant& path_grant) {
+  if (!IsPathGrant(path_grant) || pattern.client_name != path_grant.client_name || pattern.scope != path_grant.scope ||
+      !CoversTarget(pattern, GetTargetName(path_grant))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "client {:?} cannot have both a grant on {:?} and one on {:?}, which covers all of that volume",
+                   pattern.client_name, path_grant.target_name, pattern.target_name);
+}
+
 }  // namespace
 
 Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command) {
@@ -46,10 +58,11 @@ Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command) {
     ROWAN_RETURN_IF_ERROR(ValidateName(GetScopeName(grant.scope), grant.target_name));
   }
   std::vector<Grant> grants = context.state.topology.grants;
-  std::erase_if(grants, [&](const Grant& other) {
-    return other.client_name == grant.client_name && other.scope == grant.scope &&
-           other.target_name == grant.target_name;
-  });
+  std::erase_if(grants, [&](const Grant& other) { return HaveSameTarget(other, grant); });
+  for (const Grant& other : grants) {
+    ROWAN_RETURN_IF_ERROR(CheckNoPatternOverPath(grant, other));
+    ROWAN_RETURN_IF_ERROR(CheckNoPatternOverPath(other, grant));
+  }
   if (grants.size() >= kMaxGrants) {
     return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} grants", kMaxGrants);
   }
@@ -62,7 +75,9 @@ Status ApplyCommand(ApplyContext& context, const RemoveGrantCommand& command) {
   std::vector<Grant> grants = context.state.topology.grants;
   const size_t removed_count = std::erase_if(grants, [&](const Grant& grant) {
     return grant.client_name == command.client_name &&
-           (command.target_name.empty() || (grant.scope == command.scope && grant.target_name == command.target_name));
+           (command.target_name.empty() ||
+            (grant.scope == command.scope &&
+             (grant.target_name == command.target_name || GetTargetName(grant) == command.target_name)));
   });
   if (removed_count == 0) {
     return MakeError(ErrorCode::kNotFound, "client {:?} has no grant{}", command.client_name,

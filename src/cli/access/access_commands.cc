@@ -7,6 +7,7 @@
 #include "admin/admin_client.h"
 #include "catalog/state/names.h"
 #include "cli/access/authority.h"
+#include "cli/access/granted_directory.h"
 #include "cli/access/squash_adoption.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
@@ -85,13 +86,17 @@ struct TargetArguments {
   std::string channel;
 
   void Declare(Command& command) {
-    command.AddParameter("--volume NAME", volume_name, "A volume, or a pattern such as 'show-*' or '*'");
+    command.AddParameter("--volume NAME[:PATH]", volume_name,
+                         "A volume or one of its directories, or a pattern such as 'show-*' or '*'");
     command.AddParameter("--channel NAME", channel, "A channel, or a pattern");
   }
 
   // The grant's target is empty if neither option is set.
   Result<Grant> CreateGrant(const std::string& client_name) const {
-    if (channel.empty()) return Grant{client_name, GrantScope::kVolume, volume_name};
+    if (channel.empty()) {
+      ROWAN_ASSIGN_OR_RETURN(const std::string target_name, NormalizeVolumeTarget(volume_name));
+      return Grant{client_name, GrantScope::kVolume, target_name};
+    }
     if (volume_name.empty()) return Grant{client_name, GrantScope::kChannel, channel};
     return MakeError(ErrorCode::kInvalidArgument, "pass only one of --volume and --channel");
   }
@@ -99,13 +104,17 @@ struct TargetArguments {
 
 Json ConvertToJson(const Grant& grant) {
   Json json{{"client", grant.client_name},
-            {GetScopeName(grant.scope), grant.target_name},
+            {GetScopeName(grant.scope), GetTargetName(grant)},
             {"access", grant.is_writable ? "write" : "read"},
             {"root_squash", grant.squashes_root}};
   if (grant.may_snapshot || grant.may_publish) {
     json[grant.may_snapshot ? "snapshot" : "publish"] = true;
   }
   if (grant.may_mirror) json["mirror"] = true;
+  if (IsPathGrant(grant)) {
+    json["path"] = GetTreePath(grant);
+    json["inode"] = grant.tree_root.value();
+  }
   return json;
 }
 
@@ -118,6 +127,7 @@ struct GrantArguments {
   bool may_publish = false;
   bool may_mirror = false;
   bool is_forced = false;
+  std::optional<uint64_t> expected_inode;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", client_name, "The name in the client's certificate");
@@ -128,6 +138,7 @@ struct GrantArguments {
     command.AddFlag("--publish", may_publish, "Allow publishing the channel, from volumes that the client may read");
     command.AddFlag("--mirror", may_mirror,
                     "Allow `rowan mirror` to read the volume, or to create and update it as a mirror");
+    command.AddParameter("--inode NUMBER", expected_inode, "Fail unless PATH is the directory with this inode number");
     command.AddFlag("--force", is_forced, "Grant --publish although the client cannot read a volume of the channel");
   }
 };
@@ -177,6 +188,10 @@ Status CheckPublishGrant(AdminClient& admin, const Grant& grant) {
 std::string DescribeOverlaps(const std::vector<Grant>& earlier_grants, const Grant& grant) {
   std::string text;
   for (const Grant& earlier : earlier_grants) {
+    if (HaveSameTarget(earlier, grant) && earlier.target_name != grant.target_name) {
+      text += fmt::format("\nThis grant replaces its grant on {} ({}).", earlier.target_name, DescribeRights(earlier));
+      continue;
+    }
     if (earlier.client_name != grant.client_name || earlier.scope != grant.scope ||
         DescribeRights(earlier) == DescribeRights(grant) ||
         !(CoversTarget(earlier, grant.target_name) || CoversTarget(grant, earlier.target_name))) {
@@ -200,14 +215,19 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   grant.may_snapshot = arguments.may_snapshot;
   grant.may_publish = arguments.may_publish;
   grant.may_mirror = arguments.may_mirror;
-  ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
+  const bool has_path = grant.scope == GrantScope::kVolume && grant.target_name.find(':') != std::string::npos;
+  if (arguments.expected_inode && !has_path) {
+    return MakeError(ErrorCode::kInvalidArgument, "--inode needs --volume NAME:PATH");
+  }
+  if (!has_path) ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  if (has_path) ROWAN_RETURN_IF_ERROR(ResolveGrantedDirectory(*admin, arguments.expected_inode, grant));
   ROWAN_RETURN_IF_ERROR(CheckGranteeRole(admin->connection().config, grant.client_name));
   if (grant.may_publish && !arguments.is_forced) {
     ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*admin, grant));
   }
   bool is_absent = false;
-  if (grant.scope == GrantScope::kVolume && !HasPattern(grant)) {
+  if (grant.scope == GrantScope::kVolume && !has_path && !HasPattern(grant)) {
     const Result<VolumeInfo> volume = admin->FindVolume(grant.target_name);
     if (volume.ok() && volume->is_block && grant.squashes_root) {
       return MakeError(ErrorCode::kInvalidArgument, "--root-squash: {:?} is a block volume, which has no users",
@@ -295,7 +315,7 @@ Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   for (const Grant& other : admin->topology().grants) {
     if (!grant.target_name.empty() && other.client_name == grant.client_name && other.scope == grant.scope &&
-        other.target_name != grant.target_name && CoversTarget(other, grant.target_name)) {
+        HasPattern(other) && other.target_name != grant.target_name && CoversTarget(other, grant.target_name)) {
       return MakeError(ErrorCode::kConflict,
                        "{0} would keep its access to {1} {2} through its grant on {3}; revoke --{1} '{3}' first",
                        grant.client_name, GetScopeName(grant.scope), grant.target_name, other.target_name);

@@ -58,7 +58,7 @@ Status AddRevocations(AdminClient& admin, const VolumeInfo& volume, const Mirror
       ROWAN_ASSIGN_OR_RETURN(const bool is_shared, CoversLocalTarget(admin, grant, volume.id, channels, newer_mirrors));
       const bool is_overriding = std::ranges::any_of(kept_grants, [&](const Grant& other) {
         return other.client_name == grant.client_name && other.scope == grant.scope &&
-               CoversTarget(other, grant.target_name);
+               CoversTarget(other, GetTargetName(grant));
       });
       const std::string command = "rowan access revoke " + FormatGrantTarget(grant);
       if (!is_shared && !is_overriding) {

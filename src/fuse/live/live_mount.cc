@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "client/read/granted_paths.h"
 #include "fuse/device/device_connection.h"
 #include "fuse/live/routing_file_system.h"
 #include "rpc/schema/granted_volumes.h"
@@ -65,10 +66,11 @@ Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMount
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a block volume: use `rowan nbd`",
                         client.volume().name);
   }
-  if (options.directory_path.empty()) {
+  if (options.directory_path.empty() && !client.volume().tree_root) {
     co_return kRootInode;
   }
-  const Result<Attributes> directory = co_await client.reader().ResolvePath(options.directory_path);
+  const std::string& path = options.directory_path.empty() ? client.volume().tree_path : options.directory_path;
+  const Result<Attributes> directory = co_await ResolveGrantedPath(client.reader(), client.volume(), path);
   if (!directory.ok()) {
     co_return MakeError(directory.code(), "cannot mount {:?}: {}", options.source_name, directory.status());
   }

@@ -4,6 +4,7 @@
 #include "volume/backup/staged_changes.h"
 #include "volume/branch/transactions.h"
 #include "volume/operations/cache_locks.h"
+#include "volume/operations/confinement.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/squash_policy.h"
@@ -165,7 +166,8 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
     if (Status status = CheckNotStaging(volume.header); !status.ok()) return RefuseMutation(context, mutation, status);
   }
   if (properties.deduplication == Deduplication::kOpensSession) {
-    return admission.ok() ? ApplySessionOpening(context, mutation) : admission;
+    ROWAN_RETURN_IF_ERROR(admission);
+    return ApplyConfinedMutation(context, mutation, [&] { return ApplySessionOpening(context, mutation); });
   }
   Cached<Session>& session = LoadSession(volume, mutation.session);
   if (!IsOpenFor(session, mutation.principal)) {
@@ -182,7 +184,8 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   if (properties.effect != FileEffect::kNone && !is_mirror_write) {
     ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
   }
-  OperationResult result = ExecuteWithPrivilege(context, mutation);
+  OperationResult result =
+      ApplyConfinedMutation(context, mutation, [&] { return ExecuteWithPrivilege(context, mutation); });
   if (result.ok() && mutation.requests_write_lease && HasRoomForWriteLease(context, mutation, *result)) {
     GrantWriteLease(context, *result);
   }

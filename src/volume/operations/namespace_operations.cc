@@ -177,6 +177,7 @@ OperationResult CreateAnonymousFile(const OperationContext& context, const Creat
   ROWAN_RETURN_IF_ERROR(ValidateDirectory(directory->value));
   Cached<Inode>& inode = InitializeChild(context, directory->value, operation);
   inode->anonymous_version = context.volume.header.version;
+  if (context.feature_version >= kFeatureVersion5) inode->parent = operation.directory;
   DropLink(context, inode);
   return MakeResult(inode);
 }

@@ -3,6 +3,7 @@
 #include "volume/branch/transactions.h"
 #include "volume/map/difference.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/confinement.h"
 #include "volume/operations/mutation_dispatch.h"
 #include "volume/operations/relocation.h"
 #include "volume/operations/sessions.h"
@@ -31,6 +32,16 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
                               header.snapshot_name_count});
   }
   return volume.GetVisibleReader().AnswerQuery(query);
+}
+
+Result<Answer> AnswerPermittedQuery(LiveVolume& volume, const ViewQuery& query) {
+  const Version snapshot = query.view.snapshot;
+  const auto answer_query = [&] {
+    return snapshot ? MapReader(volume.map, snapshot, snapshot).AnswerQuery(query.query)
+                    : AnswerLiveQuery(volume, query.query);
+  };
+  if (!query.tree_root) return answer_query();
+  return AnswerConfinedQuery(GrantedTree(volume, query.tree_root, snapshot), query.query, answer_query);
 }
 
 // For VersionedAnswer::change_version. Whatever binds a name to an inode changes that inode, and whatever removes a
@@ -123,11 +134,11 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   const Version version = volume.GetVisibleVersion();
   const Version snapshot = query.view.snapshot;
   if (snapshot && volume.map.history().HasSnapshot(snapshot)) {
-    return {snapshot, MapReader(volume.map, snapshot, snapshot).AnswerQuery(query.query)};
+    return {snapshot, AnswerPermittedQuery(volume, query)};
   }
   if (snapshot) return {version, MakeStaleSnapshotError(query.view)};
   if (Status status = CheckFloor(volume, query.floor); !status.ok()) return {version, std::move(status)};
-  Result<Answer> answer = AnswerLiveQuery(volume, query.query);
+  Result<Answer> answer = AnswerPermittedQuery(volume, query);
   if (const auto* read = std::get_if<GetExtentsQuery>(&query.query);
       read != nullptr && answer.ok() && !GetBranchTag(read->inode)) {
     volume.compaction_hints.RecordRead(read->inode, std::get<ExtentMap>(*answer).extents);

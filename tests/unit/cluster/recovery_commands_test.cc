@@ -45,6 +45,15 @@ TEST(RecoveryCommandsTest, CommandsOfRelease04BecomeTypedSettingsAndBack) {
   EXPECT_EQ(ConvertToRecoveryCommands("assets", expected), kCommandsOf04);
 }
 
+TEST(RecoveryCommandsTest, PathGrantKeepsItsInodeAndQuotesItsPath) {
+  const std::vector<std::string> commands{"rowan access grant vendor --volume 'shots:/it'\\''s --write *' --inode 17",
+                                          kCommandsOf04.back()};
+  const Result<MirroredSettings> settings = GetMirroredSettings(MakeStatus(commands));
+  ASSERT_TRUE(settings.ok()) << settings.status().message;
+  const Grant expected{.client_name = "vendor", .target_name = "shots:/it's --write *", .tree_root = InodeId(17)};
+  EXPECT_TRUE(HaveEqualEncodings(std::get<Grant>(settings->entries.at(0)), expected));
+}
+
 TEST(RecoveryCommandsTest, CommandsWithoutAnOriginAreRefused) {
   EXPECT_EQ(GetMirroredSettings(MakeStatus({kCommandsOf04.front()})).code(), ErrorCode::kNotSupported);
   EXPECT_EQ(GetMirroredSettings(MakeStatus({})).code(), ErrorCode::kNotSupported);
