@@ -26,3 +26,7 @@ frame reads outlives any number of one-time reads.
 Names and attributes are not cached on disk. Measured with 2,000 files of 64 KiB: comparing the whole tree after a remount
 receives 0.12 MiB instead of 125 MiB. A cold comparison took 1.11, 1.14 and 1.13 s with the cache, and 1.19, 1.00 and
 1.03 s without, alternating on an idle machine: a cost of up to a tenth is not excluded.
+
+The queue first held slices of the receive buffers, and a batch of 2 MiB was copied into a huge page. Each reply then faulted a new buffer in. Now an insertion
+copies into an aligned batch of 1 MiB, which is written as it is: 2,083 faults per cold task instead of 2,937, against 1,232 without the cache. With guesses,
+1,800 of a task's 3,900 faults were still in new batches. Keeping the last written one saved 400. The rest are probably bursts that outrun a busy disk.

@@ -22,7 +22,6 @@ constexpr uint64_t kMaxSegmentBytes = 2 * kGiB;
 constexpr uint64_t kUnwrittenSegment = UINT64_MAX;
 constexpr size_t kMaxEntryBytes = 128 * kKiB;
 constexpr size_t kMinEntryCost = 16 * kKiB;
-// One batch fills while another is written, and the allocator reuses the memory of both.
 constexpr size_t kMaxBatchBytes = 1 * kMiB;
 // The floor shares this file system.
 constexpr uint64_t kMinAvailablePercent = 5;
@@ -215,7 +214,9 @@ DiskCache::Batch& DiskCache::GetOpenBatch(size_t length) {
   // A batch is not split between segments.
   const uint64_t max_cost = std::min<uint64_t>(segment_bytes_, kMaxBatchBytes);
   if (queue_.empty() || queue_.back().cost + GetEntryCost(length) > max_cost) {
-    queue_.push_back({AllocatePages(RoundUpToPage(max_cost))});
+    // A reply may still refer to its entries.
+    if (spare_pages_.empty() || spare_pages_.IsShared()) spare_pages_ = AllocatePages(RoundUpToPage(max_cost));
+    queue_.push_back({std::exchange(spare_pages_, {})});
   }
   return queue_.back();
 }
@@ -264,6 +265,7 @@ Task<Status> DiskCache::WriteBatch() {
   data_size_ += pages.size();
   index_size_ += index_data.size();
   for (const IndexRecord& record : batch.records) AddEntry(record);
+  spare_pages_ = std::move(batch.pages);
   co_return {};
 }
 

@@ -135,6 +135,8 @@ class DiskCache {
   uint64_t data_size_ = 0;
   uint64_t index_size_ = 0;
   std::deque<Batch> queue_;
+  // Of the last written batch. The allocator would give that memory away, and the next batch would fault more in.
+  Buffer spare_pages_;
   size_t queued_bytes_ = 0;
   // The data of the entries that are queued or being written.
   absl::btree_map<EntryKey, Buffer> unwritten_data_;
