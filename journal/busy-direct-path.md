@@ -45,3 +45,10 @@ A host's first MiB and its writes during the first handshakes still pass the gat
 [slow link](slow-links.md), which a starved host can also look like. The connect timeout, which caused one in 27 of the failures, is unchanged.
 
 `DirectPathTest` has the cases in the simulator.
+
+## First handshakes
+
+The next run of 6,400 hosts still logged 1.4 false silences and 0.4 connection timeouts per host. A handshake delivers no data, so the 0.3 s applied to all
+of it, at a time when the host has no latency sample and ten handshakes compete. The connect timeout of 1 s then discarded the work. Now a link's first
+probe gets 4 s and its first read 1 s, and a connection attempt lasts as long as the silence timeout of a call that waits for it. That this was the main cause is
+inferred from the code.

@@ -102,3 +102,6 @@ would save about a quarter of that, but delay the replacement of a dead connecti
 
 A site with 32 or more sessions uses all its workers, and keeps the sessions off its main loop until the others are busy.
 [cache-groups.md](cache-groups.md) has the profile that led to that.
+
+With half of the cores as the limit, a site with up to 5 cores never had the three loops that this needs. On 3 cores its one loop was 77% busy while the machine was
+30% idle (`farm-wave.md`). A site now gets up to three loops whatever that limit is. The page faults in that loop, 13%, are the first fill of its cache, and now spread over the workers.

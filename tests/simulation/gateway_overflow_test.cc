@@ -229,6 +229,21 @@ TEST_F(GuessCreditTest, ContendedHostKeepsTheWindowOfAReplay) {
   EXPECT_GT(GuessFile(/*read_bytes=*/0, PrefetchKind::kReplay), 8 * kMiB);
 }
 
+TEST_F(GuessCreditTest, ContendedHostPostponesMostOfAStagedRelease) {
+  disk_cache_bytes_ = 64 * kMiB;
+  AddHostWithLoad();
+  const ReleasedFile file(std::make_shared<ViewReader>(*hosts_.front().sites, file_.view), file_.attributes);
+  std::optional<Status> status;
+  TaskGroup warming;
+  warming.Spawn(internal::StoreResult(hosts_.front().content->FetchToDisk(file, {0, kFileBytes}), status));
+  cluster_.RunFor(10s);
+  EXPECT_LT(cluster_.GetMetric("client_prefetched_bytes_total"), 3 * kMiB);
+  runnable_threads_per_core_ = 1;
+  ASSERT_TRUE(cluster_.WaitUntil([&] { return status.has_value(); }));
+  EXPECT_THAT(*status, IsOk());
+  EXPECT_EQ(cluster_.GetMetric("client_prefetched_bytes_total"), kFileBytes);
+}
+
 TEST_F(GuessCreditTest, HostsThatCompeteForASiteWasteLittle) {
   SetLinks(NodeKind::kGateway, {0, 5ms});
   AddHosts(kHostCount);

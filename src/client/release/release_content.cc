@@ -21,6 +21,7 @@ constexpr uint64_t kMissCreditPercent = 5;
 constexpr uint64_t kWithheldCreditBytes = ReleaseContent::kInitialCreditBytes - 5 * kMiB / 2;
 constexpr uint64_t kContendedSavedMessageBytes = 8 * kKiB;
 constexpr uint64_t kContendedMissCreditPercent = 1;
+constexpr Duration kContentionPollInterval = 1s;
 
 constexpr uint64_t kMaxResidentBytes = 256 * kMiB;
 constexpr Duration kResidenceTime = 20s;
@@ -185,6 +186,8 @@ Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
     const ByteRange part = ClipToBlock(offset, end_offset);
     offset += part.length;
     if (Contains(file, part)) continue;
+    while (IsContended() && !HasCredit(PrefetchKind::kBackground)) co_await runtime_.Sleep(kContentionPollInterval);
+    if (IsContended()) credit_bytes_ -= std::min(credit_bytes_, part.length);
     Result<BufferList> data;
     if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, SharedReadKind::kWarming);
     if (!data.ok()) data = co_await FetchWhenAdmitted({file.reader->view(), file.content.inode, part});

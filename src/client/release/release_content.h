@@ -68,7 +68,8 @@ class ReleaseContent {
   // Queues the pages that overlap `range` and that the host has not fetched yet. An earlier PrefetchKind goes first,
   // and within one the latest call, except for kBackground.
   void Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind);
-  // Brings `range` into the disk cache, at the disk's pace and without credit. Sites treat it as a guess.
+  // Brings `range` into the disk cache, at the disk's pace. It needs credit only under contention. Sites treat it as a
+  // guess.
   Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
 
   // For a new job, whose guesses should not pay for the failed ones of an earlier job.
