@@ -13,6 +13,7 @@ Command CreateRootCommand() {
   AddUnfinishedCommand(root);
   AddSnapshotCommands(root);
   AddTransactionCommands(root);
+  AddTreeUsageCommands(root);
   AddBackupCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);

@@ -29,6 +29,7 @@ void AddStatusCommand(Command& root);
 void AddWarmCommand(Command& root);
 void AddTransactionCommands(Command& root);
 void AddTransferCommands(Command& root);
+void AddTreeUsageCommands(Command& root);
 void AddUnfinishedCommand(Command& root);
 void AddVolumeCommands(Command& root);
 

@@ -167,6 +167,10 @@ Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& pee
   if (std::holds_alternative<ListTransactionsQuery>(request.query.query)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
   }
+  if (std::holds_alternative<GetDirectoryUsageQuery>(request.query.query)) {
+    ROWAN_CO_RETURN_IF_ERROR(
+        CheckFeatureVersion(context_.cluster.topology().feature_version, kFeatureVersion5, "the usage of a directory"));
+  }
   Validator& validator = route.link->validator;
   AnswerCache& answers = GetAnswerCache(route);
   if (route.tree != nullptr) ConfineQuery(request.query.query);
@@ -254,6 +258,11 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   if (IsAboutTransactions(mutation.operation)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
   }
+  const FeatureVersion feature_version = context_.cluster.topology().feature_version;
+  if (std::holds_alternative<SetDirectoryQuota>(mutation.operation)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(feature_version, kFeatureVersion5, "a directory quota"));
+  }
+  mutation.is_from_old_host = peer.uses_wire_version_4 && feature_version >= kFeatureVersion5;
   if (request.uploaded_range) {
     context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }

@@ -1,5 +1,7 @@
 #include "monitor/cluster_sampler.h"
 
+#include "rpc/schema/shard.h"
+
 namespace rowan {
 namespace {
 
@@ -131,6 +133,22 @@ Task<> ClusterSampler::ReadVolumeSpaces(GroupInfo shard, std::map<VolumeId, Volu
   if (response.ok()) {
     spaces.insert(response->begin(), response->end());
   }
+}
+
+Task<Result<DirectoryUsagePage>> ClusterSampler::FetchDirectoryUsage(std::string volume_name,
+                                                                     GetDirectoryUsageQuery query) {
+  const auto volume = live_volumes_.find(volume_name);
+  if (volume == live_volumes_.end()) {
+    co_return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", volume_name);
+  }
+  const ValidateRequest request{volume->second.group, {{.view = {volume->second.id}, .query = query}}};
+  const auto shard = shards_.find(request.group);
+  if (shard == shards_.end()) co_return MakeError(ErrorCode::kUnavailable, "shard {} is unknown", request.group);
+  ROWAN_CO_ASSIGN_OR_RETURN(ValidateResponse response, co_await shard->second.Call(request, kLoadTimeout));
+  if (response.answers.size() != 1) co_return MakeError(ErrorCode::kCorrupt, "{} answers", response.answers.size());
+  ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, std::move(response.answers.front().answer));
+  if (auto* page = std::get_if<DirectoryUsagePage>(&answer)) co_return std::move(*page);
+  co_return MakeError(ErrorCode::kCorrupt, "the answer has type index {}", answer.index());
 }
 
 Task<> ClusterSampler::ReadMirrors(GroupInfo shard) {

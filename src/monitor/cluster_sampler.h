@@ -9,6 +9,7 @@
 #include "monitor/load_rates.h"
 #include "rpc/group_client.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/directory_usage.h"
 #include "rpc/schema/mirror.h"
 #include "rpc/schema/release_admin.h"
 #include "rpc/schema/volume_space.h"
@@ -45,6 +46,8 @@ class ClusterSampler {
   // Completes within a few seconds, even if servers are down. sample() may be called while it runs.
   Task<> Update();
   const ClusterSample& sample() const { return sample_; }
+  // Asks the shard that had the volume at the last sample.
+  Task<Result<DirectoryUsagePage>> FetchDirectoryUsage(std::string volume_name, GetDirectoryUsageQuery query);
 
  private:
   Task<Status> ReadCatalog();

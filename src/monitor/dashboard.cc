@@ -7,6 +7,7 @@
 #include "monitor/page_assets.h"
 #include "monitor/space_json.h"
 #include "monitor/status_json.h"
+#include "monitor/usage_endpoint.h"
 #include "node/config_fields.h"
 
 namespace rowan {
@@ -167,6 +168,8 @@ Dashboard::Dashboard(Runtime& runtime, ClusterSampler& sampler, HttpServer& serv
   server.AddHandler("/metrics", [this] { return CreateMetricsResponse(sampler_.sample()); });
   server.AddHandler("/health", [this] { return CreateHealthResponse(sampler_.sample()); });
   server.AddHandler("/targets", [this] { return CreateTargetsResponse(sampler_.sample()); });
+  server.AddQueryHandler("/usage.json",
+                         [this](std::string query) { return CreateUsageResponse(sampler_, std::move(query)); });
   tasks_.Spawn(SamplePeriodically());
 }
 

@@ -1,5 +1,5 @@
 // The cluster's HTTP endpoints: the status page and its data, /metrics, /health, and /targets, which lists the nodes'
-// own endpoints for Prometheus. Requests are answered from the last sample, so they put no load on the cluster.
+// own endpoints for Prometheus. Only /usage.json asks the cluster; the others are answered from the last sample.
 #pragma once
 
 #include <deque>

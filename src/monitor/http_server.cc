@@ -103,6 +103,10 @@ void HttpServer::AddHandler(std::string path, std::function<HttpResponse()> hand
 }
 
 void HttpServer::AddAsynchronousHandler(std::string path, std::function<Task<HttpResponse>()> handler) {
+  AddQueryHandler(std::move(path), [handler = std::move(handler)](const std::string&) { return handler(); });
+}
+
+void HttpServer::AddQueryHandler(std::string path, std::function<Task<HttpResponse>(std::string query)> handler) {
   handlers_[std::move(path)] = std::move(handler);
 }
 
@@ -154,8 +158,10 @@ Task<HttpResponse> HttpServer::Route(std::string_view host, std::string_view tar
   if (is_loopback_ && !host.empty() && !IsLoopbackHost(SplitAddress(host).first)) {
     co_return {.status_code = 403, .body = "this server listens on loopback, so the Host header must name loopback\n"};
   }
-  const auto found = handlers_.find(target.substr(0, target.find('?')));
-  if (found != handlers_.end()) co_return co_await found->second();
+  const std::string_view path = target.substr(0, target.find('?'));
+  if (const auto found = handlers_.find(path); found != handlers_.end()) {
+    co_return co_await found->second(std::string(target.substr(std::min(target.size(), path.size() + 1))));
+  }
   co_return HttpResponse{.status_code = 404, .body = "no such path\n"};
 }
 

@@ -28,6 +28,8 @@ class HttpServer {
 
   void AddHandler(std::string path, std::function<HttpResponse()> handler);
   void AddAsynchronousHandler(std::string path, std::function<Task<HttpResponse>()> handler);
+  // `handler` gets what follows the question mark of the target, which is not decoded.
+  void AddQueryHandler(std::string path, std::function<Task<HttpResponse>(std::string query)> handler);
   // The bound address, with a numeric host and the port that the kernel has selected.
   const Address& address() const { return address_; }
   PosixRuntime& runtime() const { return runtime_; }
@@ -44,7 +46,7 @@ class HttpServer {
   FileDescriptor listener_;
   Address address_;
   bool is_loopback_;
-  std::map<std::string, std::function<Task<HttpResponse>()>, std::less<>> handlers_;
+  std::map<std::string, std::function<Task<HttpResponse>(std::string)>, std::less<>> handlers_;
   Semaphore connection_slots_{kMaxConnectionCount};
   TaskGroup tasks_;
 };

@@ -90,6 +90,9 @@ class RoundCopier {
         ROWAN_CO_RETURN_IF_ERROR(
             CheckFeatureVersion(writer_.feature_version(), kFeatureVersion5, "a mirror of a map that lacks records"));
       }
+      if (writer_.feature_version() < kFeatureVersion5) {
+        for (MirroredInode& inode : page.changes.inodes) inode.quota_bytes = 0;
+      }
       if (const size_t change_count = page.changes.CountChanges(); change_count > 0) {
         co_await link_.rate_limiter.Acquire(EncodeToString(page.changes).size());
         ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number_, std::move(page.changes)}));

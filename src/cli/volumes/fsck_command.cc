@@ -109,6 +109,9 @@ Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report
     report.problems.push_back(fmt::format("In volume {:?}, {}", volume.name, file));
   }
   if (summary->defect_count == 0) {
+    if (summary->damaged_files.empty() && summary->has_wrong_directory_totals) {
+      return MakeError(ErrorCode::kCorrupt, "the totals of its directories differ from its files, which are intact");
+    }
     if (summary->damaged_files.empty()) return {};
     return MakeError(ErrorCode::kCorrupt, "files lack their data; restore them from a backup");
   }

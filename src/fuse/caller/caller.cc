@@ -28,6 +28,12 @@ bool Caller::IsInGroup(gid_t group_id) {
   return group_id == group_id_ || (HasKnownGroups() && std::ranges::count(FindCredentials()->group_ids, group_id) > 0);
 }
 
+std::vector<uint32_t> Caller::ListSupplementaryGroups() {
+  const CallerCredentials* const credentials = FindCredentials();
+  if (credentials == nullptr) return {};
+  return {credentials->group_ids.begin(), credentials->group_ids.end()};
+}
+
 bool Caller::HasCapability(int capability, const Attributes& inode) {
   const CallerCredentials* const credentials = FindCredentials();
   if (credentials == nullptr) return user_id_ == 0;

@@ -27,6 +27,7 @@ class Caller {
   bool is_squashed() const { return is_squashed_; }
 
   bool IsInGroup(gid_t group_id);
+  std::vector<uint32_t> ListSupplementaryGroups();
   // False if IsInGroup may miss a group, which matters where a group has fewer permissions than others.
   bool HasKnownGroups() { return FindCredentials() != nullptr; }
   // `capability` is a CAP_* number. In a user namespace, it counts only for inodes whose owner and group are mapped.

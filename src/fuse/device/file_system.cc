@@ -86,7 +86,7 @@ Task<Status> FileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
   const Attributes* const attributes = FindFixedAttributes(node);
   if (attributes != nullptr && !attributes->inode) co_return ReplyUsage(request, {});
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, LocateInode(node));
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->RunQuery(GetUsageQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->RunQuery(GetUsageQuery{location.inode}));
   co_return ReplyUsage(request, usage);
 }
 

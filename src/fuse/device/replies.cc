@@ -72,7 +72,7 @@ Status ReplyXattr(fuse_req_t request, std::string_view value, size_t capacity) {
 }
 
 Status ReplyUsage(fuse_req_t request, const VolumeUsage& usage) {
-  uint64_t free_bytes = usage.cluster_available_bytes;
+  uint64_t free_bytes = std::min(usage.cluster_available_bytes, usage.outer_room_bytes.value_or(UINT64_MAX));
   if (usage.quota_bytes != 0) {
     free_bytes = std::min(free_bytes, usage.quota_bytes - std::min(usage.quota_bytes, usage.used_bytes));
   }

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "client/transactions/view_name.h"
+#include "fuse/live/tree_call_handler.h"
 
 namespace rowan {
 namespace {
@@ -72,17 +73,32 @@ void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, 
 void RoutingFileSystem::ForwardIoctl(fuse_req_t request, fuse_ino_t node, unsigned command, void* /*argument*/,
                                      fuse_file_info* file, unsigned /*flags*/, const void* input, size_t input_size,
                                      size_t /*output_size*/) {
-  if (command != kTransactionIoctl || input_size != sizeof(TransactionBuffer)) {
+  if ((command != kTransactionIoctl && command != kTreeIoctl) || input_size != sizeof(TransactionBuffer)) {
     fuse_reply_err(request, ENOTTY);
     return;
   }
   RoutingFileSystem& self = FromRequest(request);
-  const VolumeTable::Volume* const volume = self.FindVolume(node);
-  if (self.SelectOwner(request, node, Use::kDataChange) == nullptr) return;
   TransactionBuffer buffer;
   std::memcpy(&buffer, input, sizeof(buffer));
+  if (command == kTreeIoctl) return self.StartTreeCall(request, node, buffer);
+  const VolumeTable::Volume* const volume = self.FindVolume(node);
+  if (self.SelectOwner(request, node, Use::kDataChange) == nullptr) return;
   self.connection_.StartHandler(request, RequestKind::kMutation,
                                 volume->attachment.transactions->AnswerCall(request, InodeId(node), file->fh, buffer));
+}
+
+void RoutingFileSystem::StartTreeCall(fuse_req_t request, fuse_ino_t node, const TransactionBuffer& buffer) {
+  Result<TreeCall> call = DecodeBuffer<TreeCall>(buffer);
+  const VolumeTable::Volume* const volume = FindVolume(node);
+  if (!call.ok() || volume == nullptr) {
+    fuse_reply_err(request, ENOTTY);
+    return;
+  }
+  const bool is_change = ChangesVolume(*call);
+  if (SelectOwner(request, node, is_change ? Use::kChange : Use::kRead) == nullptr) return;
+  connection_.StartHandler(
+      request, is_change ? RequestKind::kMutation : RequestKind::kQuery,
+      AnswerTreeCall(request, connection_.inspector(), *volume->attachment.client, InodeId(node), *std::move(call)));
 }
 
 void RoutingFileSystem::ForwardAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat* values, int mask,

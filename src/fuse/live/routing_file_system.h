@@ -62,6 +62,7 @@ class RoutingFileSystem final : public MountedFileSystem {
                                          Task<Status> handler);
   static void AddIrregularOperations(fuse_lowlevel_ops& operations);
 
+  void StartTreeCall(fuse_req_t request, fuse_ino_t node, const TransactionBuffer& buffer);
   // Null unless `node` is of a live volume.
   VolumeTable::Volume* FindVolume(fuse_ino_t node);
   // Null if the request has been refused or deferred. It converts `node` to the owner's name for it.

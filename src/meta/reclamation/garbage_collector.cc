@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "lease/lease_keys.h"
+#include "meta/reclamation/directory_counter.h"
 
 namespace rowan {
 namespace {
@@ -29,6 +30,7 @@ GarbageCollector::GarbageCollector(Runtime& runtime, Shard& shard, LeaseAuthorit
       payload_(payload),
       options_(options) {
   tasks_.Spawn(Run());
+  tasks_.Spawn(RunDirectoryCounts(runtime_, shard_, term_));
 }
 
 Task<> GarbageCollector::Run() {

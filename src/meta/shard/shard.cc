@@ -15,7 +15,8 @@ constexpr Duration kCheckPollInterval = 5ms;
 constexpr size_t kFirstPageRecordCount = 128;
 
 bool IsBackgroundStep(const ShardOperation& operation) {
-  return std::holds_alternative<ReclaimRecords>(operation) || std::holds_alternative<AdvanceRevertCommand>(operation);
+  return std::holds_alternative<ReclaimRecords>(operation) || std::holds_alternative<AdvanceRevertCommand>(operation) ||
+         std::holds_alternative<CountDirectoriesCommand>(operation);
 }
 
 class ShardStateMachine final : public StateMachine {
@@ -50,6 +51,8 @@ class ShardStateMachine final : public StateMachine {
       state_->garbage().TouchReclaimableRecords(reclamation->budget);
     } else if (const auto* revert = std::get_if<AdvanceRevertCommand>(&operation)) {
       state_->backups().TouchRecords(*revert);
+    } else if (const auto* count = std::get_if<CountDirectoriesCommand>(&operation)) {
+      state_->garbage().TouchUncountedInodes(count->volume, count->inode_count);
     }
   }
   // Until the next background step has been applied.

@@ -278,6 +278,7 @@ function renderState(state) {
     renderReleases(state.channels);
     renderStorage(state.status);
     renderVolumeSpace(state.volumes);
+    renderVolumeTreemap(state.volumes);
   }
   replaceContent("update-time", `Version ${state.version} · updated ${formatTime(state.time)}`);
   renderCharts(state.history);

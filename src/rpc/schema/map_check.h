@@ -18,6 +18,10 @@ struct MapSummary {
   // Only of a single volume: the first affected paths, each with what it lacks. Also has the files whose data the
   // source of a mirror had lost, which are no defects.
   std::vector<std::string> damaged_files;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  // Only of a single volume. It is no defect, because the totals can be computed again from the other records.
+  bool has_wrong_directory_totals = false;
 };
 
 // Starts the check `check_id` of the leader's records of `volume` unless it has begun, and waits for a bounded time.

@@ -43,6 +43,7 @@ struct MirroredInode {
 
   static constexpr size_t kBaseFieldCount = 7;
   bool lacks_records = false;  // See volume/map/incomplete_inodes.h. Feature version 5.
+  uint64_t quota_bytes = 0;    // Of a directory. Feature version 5.
 };
 
 struct MirroredEntry {

@@ -443,11 +443,23 @@ struct KeepTransaction {
   }
 };
 
+// 0 removes the quota. The host checks that the caller is root. Feature version 5.
+struct SetDirectoryQuota {
+  using Format = FrozenValueFormat;
+  InodeId inode;
+  uint64_t quota_bytes = 0;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kContent, inode}}};
+  }
+};
+
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport,
                  CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid, UnchargeFile,
-                 BeginTransaction, CommitTransaction, AbortTransaction, KeepTransaction>;
+                 BeginTransaction, CommitTransaction, AbortTransaction, KeepTransaction, SetDirectoryQuota>;
 
 inline OperationProperties GetProperties(const Operation& operation) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);
@@ -494,6 +506,11 @@ struct Mutation {
   std::optional<bool> watch_includes_content;
   // Set by the gateway for a path grant: the operation uses nothing outside this directory. Feature version 5.
   InodeId tree_root;
+  // Set by the gateway for a host of release 0.4, which knows neither directory quotas nor kCrossDevice. Feature
+  // version 5.
+  bool is_from_old_host = false;
+  // Adds the lookup of this name in a CreateInode's directory to the requested leases. Feature version 5.
+  std::string expected_rename_target;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

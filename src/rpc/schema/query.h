@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "rpc/schema/directory_usage.h"
 #include "rpc/schema/file_types.h"
 #include "rpc/schema/lease.h"
 #include "rpc/schema/transaction.h"
@@ -191,10 +192,17 @@ struct VolumeUsage {
   uint64_t snapshot_count = 0;
   // Logical bytes that the stores can still take; filled in by the gateway.
   uint64_t cluster_available_bytes = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // If the first three are of a directory quota: the least room that the quotas above it and the volume's leave.
+  std::optional<uint64_t> outer_room_bytes;
 };
 
 struct GetUsageQuery {
   using Answer = VolumeUsage;
+
+  static constexpr size_t kBaseFieldCount = 0;
+  InodeId inode;  // If a directory quota limits this live inode, the answer describes the innermost one.
 
   QueryProperties GetProperties() const {
     return {InodeId(), RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
@@ -241,11 +249,13 @@ struct WatchInodeQuery {
   }
 };
 
-using Query = std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery,
-                           ListXattrsQuery, GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery,
-                           ListSnapshotsQuery, ListUnfinishedQuery, WatchInodeQuery, ListTransactionsQuery>;
-using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
-                            FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage, TransactionList>;
+using Query =
+    std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery, ListXattrsQuery,
+                 GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery, ListUnfinishedQuery,
+                 WatchInodeQuery, ListTransactionsQuery, GetDirectoryUsageQuery>;
+using Answer =
+    std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges, FileLock,
+                 VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage, TransactionList, DirectoryUsagePage>;
 
 inline QueryProperties GetProperties(const Query& query) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, query);

@@ -141,6 +141,7 @@ class PageBuilder {
       page_bytes_ += xattrs->EstimateHeapBytes();
     }
     copy.lacks_records = inode->lacks_records;
+    copy.quota_bytes = inode->quota_bytes;
     // The failure of this read tells the copier that the file lacks its data.
     if (inode->lacks_data) return AddRange(page_.data_ranges, id, {0, 1});
     for (const ByteRange& range : ListUncertainRanges(*inode)) {

@@ -78,6 +78,7 @@ void ApplyInode(const OperationContext& context, const MirroredInode& source) {
   inode->entry_count = source.entry_count;
   inode->lacks_data = false;  // UpdateLostFiles sets it again.
   inode->lacks_records = source.lacks_records;
+  inode->quota_bytes = source.quota_bytes;
   ReplaceMarks(volume, inode.value, source.mark);
   volume.SaveInode(inode);
   if (!lacks_xattrs && (previous.has_xattrs || !source.xattrs.empty())) {

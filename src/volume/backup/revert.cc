@@ -71,6 +71,8 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
     restored.attributes.content_version = header.version;
     restored.attributes.change_time = context.time;
   }
+  // A mirror must equal its source.
+  if (IsLinked(visible) && !header.backup.revert->next_mirror) restored.quota_bytes = visible->quota_bytes;
   Cached<Inode>& inode = volume.map.Load<Inode>(restored.id());
   header.usage.inode_count += !inode.exists() || inode->is_freed;
   EndWriteLease(volume, inode.value);

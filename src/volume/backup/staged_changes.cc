@@ -1,6 +1,7 @@
 #include "volume/backup/staged_changes.h"
 
 #include "volume/map/reclamation.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
@@ -14,6 +15,7 @@ void BeginStaging(const OperationContext& context) {
 void PublishStagedChanges(LiveVolume& volume) {
   volume.map.history().RemoveSnapshotReference(std::exchange(volume.header.backup.visible_snapshot, Version()));
   ++volume.header.version;
+  ResolveDirectoryCycles(volume);
 }
 
 Status CheckNotStaging(const VolumeHeader& header) {

@@ -23,6 +23,7 @@ size_t DeleteRecord(LiveVolume& volume, const Branch& branch, const RecordKey& k
     ClearAllMarks(volume, inode.value);
     volume.SetAllowance(inode.value, std::nullopt);
     volume.AddUsedBytes(inode.value, -inode->GetChargedBytes());
+    volume.ChangeDirectoryCharge(inode, {});
     map.cache().Delete(inode);
   } else {
     // Its cache entry is clean, and the key is never read again.

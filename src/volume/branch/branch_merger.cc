@@ -86,6 +86,7 @@ void BranchMerger::MergeInode(const InodeChange& change) {
   context_.SaveChanged(live, std::move(old_value));
   // The live inode has taken over the charge.
   volume_.SetUnchargedBytes(own.value, own->attributes.allocated_bytes);
+  volume_.UpdateDirectoryCharge(own);
   volume_.map.Save(own);
 }
 

@@ -7,6 +7,7 @@
 #include "volume/branch/commit_log.h"
 #include "volume/branch/transactions.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/operations/snapshots.h"
 
 namespace rowan::volume {
@@ -82,6 +83,7 @@ void Publish(LiveVolume& volume, CommitProgress& commit) {
   ++header.version;
   header.map.branches.claiming_branch = BranchTag();
   commit.phase = CommitPhase::kNotifying;
+  ResolveDirectoryCycles(volume);
   const Version snapshot = std::exchange(header.map.branches.merge_snapshot, Version());
   if (!snapshot) return;
   volume.map.history().RemoveSnapshotReference(snapshot);

@@ -104,7 +104,8 @@ bool NeedsTransaction(const OperationContext& context, const Operation& operatio
   const auto* import = std::get_if<MarkImport>(&operation);
   // A buffered change is of a lease that was broken before transactions became required.
   return effect != FileEffect::kNone && !context.is_buffered && (import == nullptr || !import->is_finished) &&
-         !std::holds_alternative<BeginTransaction>(operation) && !std::holds_alternative<CommitTransaction>(operation);
+         !std::holds_alternative<BeginTransaction>(operation) &&
+         !std::holds_alternative<CommitTransaction>(operation) && !std::holds_alternative<SetDirectoryQuota>(operation);
 }
 
 }  // namespace

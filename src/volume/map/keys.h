@@ -34,6 +34,8 @@ enum class VolumeTable : char {
   kBranchAuditRecords = 'A',   // Base of the branch, record index.
   kBranchRecords = 'B',        // Base of the branch, RecordKey.
   kCommittedInodes = 'C',      // Version.
+  kDirectoryAccounts = 'D',    // Directory.
+  kSubdirectories = 'E',       // DirectoryAccount::parent, directory.
   kReplacedInherited = 'I',    // RecordKey. Only in a clone.
   kTransactionOutcomes = 'O',  // Index modulo kMaxTransactionOutcomes.
   kOverrides = 'P',            // Composite snapshot, RecordKey.

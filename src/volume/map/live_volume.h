@@ -135,8 +135,16 @@ struct LiveVolume {
     }
     SetUnchargedBytes(inode.value, std::min(uncharged_bytes, allocated_bytes));
     if (inode->has_allowance) ReleaseEndedAllowance(inode.value);
+    UpdateDirectoryCharge(inode);
     map.Save(inode, std::move(old_value));
   }
+  // These two keep directory_accounts.h exact. Call the second with InodeCharge() before the deletion of `inode`.
+  void UpdateDirectoryCharge(Cached<Inode>& inode) {
+    if (const InodeCharge charge = inode->GetCharge(); charge != inode.saved_charge) {
+      ChangeDirectoryCharge(inode, charge);
+    }
+  }
+  void ChangeDirectoryCharge(Cached<Inode>& inode, const InodeCharge& charge);
   // The caller must then save `inode`.
   void SetUnchargedBytes(Inode& inode, uint64_t byte_count) {
     const uint64_t difference = byte_count - std::exchange(inode.uncharged_bytes, byte_count);
@@ -153,7 +161,7 @@ struct LiveVolume {
   }
   void SaveUserAccount(Cached<UserAccount>& account);
   std::optional<Allowance> FindAllowance(const Inode& file);
-  // Also updates the reserved bytes of the volume and of the owner. The caller must then save `file`.
+  // Also updates the reserved bytes of the volume, owner and directories. The caller must then save `file`.
   void SetAllowance(Inode& file, const std::optional<Allowance>& allowance);
   void ReleaseEndedAllowance(Inode& file);
   // Call it when the inode `id` gets a ChunkRemoval, and had none.

@@ -54,6 +54,9 @@ class MapReader {
   Result<Answer> AnswerTyped(const ListSnapshotsQuery& query);
   Result<Answer> AnswerTyped(const ListUnfinishedQuery& query);
   static Result<Answer> AnswerTyped(const ListTransactionsQuery&) { return Answer(TransactionList()); }
+  static Result<Answer> AnswerTyped(const GetDirectoryUsageQuery&) {
+    return MakeError(ErrorCode::kNotSupported, "the directories of a snapshot have no totals; use `du`, or a clone");
+  }
   Result<Answer> AnswerTyped(const WatchInodeQuery& query) { return AnswerTyped(GetAttributesQuery{query.inode}); }
 
   VolumeMap& map_;

@@ -13,6 +13,7 @@
 #include "rpc/schema/transaction.h"
 #include "rpc/schema/unfinished.h"
 #include "volume/map/chunk.h"
+#include "volume/map/inode_charge.h"
 
 namespace rowan::volume {
 
@@ -80,6 +81,10 @@ struct Inode {
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
   // The bytes that count towards the quotas.
   uint64_t GetChargedBytes() const { return attributes.allocated_bytes - uncharged_bytes; }
+  InodeCharge GetCharge() const {
+    return {parent, IsDirectory() ? quota_bytes : GetChargedBytes(), /*exists=*/true, IsDirectory(),
+            attributes.link_count > 0};
+  }
   bool IsChunkRemoved(uint64_t index, const Chunk& chunk) const {
     for (const ChunkRemoval& removal : removals) {
       if (removal.Covers(index, chunk)) return true;
@@ -93,7 +98,7 @@ struct Inode {
   }
 
   Attributes attributes;
-  // The most recent link. It is exact for a directory, and otherwise serves only error messages.
+  // The most recent link. It is exact for a directory; for other inodes, see link_names.h.
   InodeId parent;
   std::string name;
   std::string symlink_target;
@@ -117,6 +122,7 @@ struct Inode {
   // A mirror could not copy it, or a snapshot dropped it as unlinked. Unreadable until emptied. Feature version 4.
   bool lacks_data = false;
   bool lacks_records = false;  // See incomplete_inodes.h. Feature version 5.
+  uint64_t quota_bytes = 0;    // Of a directory; 0 is unlimited. Feature version 5.
 };
 
 inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }

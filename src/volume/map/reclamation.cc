@@ -20,6 +20,7 @@ void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
     volume.SetUnchargedBytes(inode.value, 0);
     volume.AddUsedBytes(inode.value, -inode->attributes.allocated_bytes);
     volume.SetAllowance(inode.value, std::nullopt);
+    volume.ChangeDirectoryCharge(inode, {});
     volume.map.Delete(inode);
   } else {
     volume.SaveInode(inode);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/partitioned_hash_table.h"
+#include "volume/map/inode_charge.h"
 #include "volume/map/map_options.h"
 #include "volume/map/stored_value.h"
 
@@ -39,12 +40,17 @@ class CacheEntry {
 };
 
 template <typename T>
+concept HasCharge = requires(const T& record) { record.GetCharge(); };
+
+template <typename T>
 class Cached final : public CacheEntry {
  public:
   T* operator->() { return &value; }
   const T* operator->() const { return &value; }
 
   T value{};
+  // Of an inode: its charge when it was last loaded or saved, whatever has been done to `value` since.
+  [[no_unique_address]] std::conditional_t<HasCharge<T>, InodeCharge, std::tuple<>> saved_charge;
 
  private:
   void EncodePayload(Encoder& encoder) const override {
@@ -74,6 +80,7 @@ class RecordCache {
       const StampedValue stamped = SplitStamp(store_, *value);
       entry->stamp = stamped.stamp;
       entry->value = DecodeStored<T>(store_, stamped.payload);
+      if constexpr (HasCharge<T>) entry->saved_charge = entry->value.GetCharge();
     }
     if (store_.HasMissed()) return static_cast<Cached<T>&>(*void_entries_.emplace_back(std::move(entry)));
     return static_cast<Cached<T>&>(Insert(std::move(entry)));

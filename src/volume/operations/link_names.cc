@@ -34,4 +34,13 @@ std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode) {
   return found != inode.earlier_links.rend() ? std::optional(*found) : std::nullopt;
 }
 
+bool UseRemainingLink(LiveVolume& volume, Inode& file) {
+  std::optional<LinkName> link = FindLinkName(volume, file);
+  if (!link || (link->parent == file.parent && link->name == file.name)) return false;
+  std::erase(file.earlier_links, *link);
+  file.parent = link->parent;
+  file.name = std::move(link->name);
+  return true;
+}
+
 }  // namespace rowan::volume

@@ -12,5 +12,8 @@ namespace rowan::volume {
 void KeepEarlierLink(const OperationContext& context, Inode& inode);
 // Returns the most recent of the recorded links that still lead to `inode`.
 std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode);
+// If the most recent link of `file` is gone, replaces it with that one. Returns true if so; the caller then saves
+// `file`.
+bool UseRemainingLink(LiveVolume& volume, Inode& file);
 
 }  // namespace rowan::volume

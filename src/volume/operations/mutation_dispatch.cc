@@ -5,6 +5,7 @@
 #include "volume/branch/transactions.h"
 #include "volume/operations/cache_locks.h"
 #include "volume/operations/confinement.h"
+#include "volume/operations/directory_quotas.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/squash_policy.h"
@@ -50,6 +51,7 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
   if (context.is_space_low && GetProperties(operation).effect == FileEffect::kGrows && !removes_xattr) {
     return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
   }
+  ROWAN_RETURN_IF_ERROR(CheckQuotaTrees(context.volume, operation));
   ROWAN_RETURN_IF_ERROR(CheckChargeTransfer(context, operation));
   Version& version = context.volume.header.version;
   ++version;
@@ -186,6 +188,9 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   }
   OperationResult result =
       ApplyConfinedMutation(context, mutation, [&] { return ExecuteWithPrivilege(context, mutation); });
+  if (mutation.is_from_old_host && result.code() == ErrorCode::kCrossDevice) {
+    result = Status{ErrorCode::kNotPermitted, result.status().message};
+  }
   if (result.ok() && mutation.requests_write_lease && HasRoomForWriteLease(context, mutation, *result)) {
     GrantWriteLease(context, *result);
   }

@@ -105,6 +105,7 @@ void DropLink(const OperationContext& context, Cached<Inode>& inode) {
   std::optional<std::string> old_inode = context.volume.map.CopyIfCovered(inode);
   uint32_t& link_count = inode->attributes.link_count;
   link_count = inode->IsDirectory() ? 0 : link_count - 1;
+  if (link_count > 0 && context.feature_version >= kFeatureVersion5) UseRemainingLink(context.volume, inode.value);
   if (link_count == 0) {
     ClearAllMarks(context.volume, inode.value);
     AddUnlinkedInode(context.volume, inode->id());

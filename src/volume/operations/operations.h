@@ -64,6 +64,9 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
 OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation);
 Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload);
 
+// directory_quotas.cc
+OperationResult ApplyOperation(const OperationContext& context, const SetDirectoryQuota& operation);
+
 // locks.cc
 OperationResult ApplyOperation(const OperationContext& context, const SetLock& operation);
 OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation);

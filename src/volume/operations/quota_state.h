@@ -1,13 +1,13 @@
 // The stored records of quotas.h.
 #pragma once
 
-#include <limits>
 #include <optional>
 
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "rpc/schema/user_quota.h"
+#include "volume/operations/directory_state.h"
 
 namespace rowan::volume {
 
@@ -34,6 +34,7 @@ struct Allowance {
 
   static constexpr size_t kBaseFieldCount = 4;
   SessionId silent_holder;  // Of a broken lease, while that session is open. Feature version 4.
+  InodeId directory;        // The DirectoryAccount that includes its bytes, if any. Feature version 5.
 };
 
 // A row of kUserAccounts.
@@ -43,8 +44,6 @@ struct UserAccount {
   std::optional<uint64_t> quota_bytes;  // 0 is unlimited. If absent, the default applies.
   QuotaReservation reservation;
 };
-
-inline constexpr InodeId kEndInode{std::numeric_limits<uint64_t>::max()};
 
 // In the volume's header.
 struct QuotaState {
@@ -60,6 +59,9 @@ struct QuotaState {
   uint64_t default_user_quota_bytes = 0;
   // UserAccount::used_bytes includes exactly the inodes below this one. InodeId() until the first user quota is set.
   InodeId first_uncounted_inode;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  DirectoryState directories;  // Feature version 5.
 };
 
 }  // namespace rowan::volume

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/legacy_errors.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/operations/sessions.h"
 
 namespace rowan::volume {
@@ -29,6 +30,7 @@ struct Budget {
   bool HasUnreservedRoom(uint64_t byte_count) const {
     return HasRoom(reservation.reserved_bytes + reservation.retained_bytes + byte_count);
   }
+  bool NeedsRetainedBytes(uint64_t byte_count) const { return !HasRoom(reservation.retained_bytes + byte_count); }
   bool NeedsRecall(uint64_t byte_count) const {
     return byte_count > 0 && reservation.reserved_bytes > 0 && !HasUnreservedRoom(byte_count);
   }
@@ -50,7 +52,8 @@ struct Budget {
 };
 
 bool HasQuotas(const LiveVolume& volume) {
-  return volume.header.usage.quota_bytes != 0 || volume.header.quotas.HasUserQuotas();
+  return volume.header.usage.quota_bytes != 0 || volume.header.quotas.HasUserQuotas() ||
+         volume.header.quotas.directories.quota_count > 0;
 }
 
 Budget GetVolumeBudget(const LiveVolume& volume) {
@@ -64,55 +67,105 @@ Budget LoadUserBudget(LiveVolume& volume, uint32_t user_id) {
   return {quotas.GetUserQuota(user_id, account), account.used_bytes, account.reservation};
 }
 
+Budget GetDirectoryBudget(const QuotaAccount& quota) {
+  const DirectoryAccount& account = quota.record->value;
+  return {account.quota_bytes,
+          account.totals.GetChargedBytes(),
+          {account.totals.reserved_bytes, account.shortage_time, account.totals.retained_bytes}};
+}
+
+// Returns the first of `directories` whose Budget satisfies `predicate`, or null.
+const QuotaAccount* FindDirectory(const QuotaAccounts& directories, auto predicate) {
+  const auto found = std::ranges::find_if(directories, predicate, GetDirectoryBudget);
+  return found != directories.end() ? &*found : nullptr;
+}
+
+Status CheckDirectoriesHaveRoom(const QuotaAccounts& directories, uint64_t byte_count) {
+  const QuotaAccount* full = FindDirectory(directories, [&](const Budget& tree) { return !tree.HasRoom(byte_count); });
+  if (full == nullptr) return {};
+  const Budget tree = GetDirectoryBudget(*full);
+  return MakeError(ErrorCode::kQuotaExceeded,
+                   "directory inode {} uses {} bytes, and {} more would exceed its quota of {}", full->id,
+                   tree.used_bytes, byte_count, tree.quota_bytes);
+}
+
+// What an operation adds to each kind of quota.
+struct Growth {
+  uint64_t volume_bytes = 0;
+  uint32_t user_id = 0;
+  uint64_t user_bytes = 0;
+  InodeId directory;
+  uint64_t directory_bytes = 0;
+};
+
+Growth MakeFileGrowth(const Inode& file, uint64_t byte_count) {
+  return {byte_count, file.attributes.user_id, byte_count, file.parent, byte_count};
+}
+
+QuotaAccounts ListGrowingDirectories(LiveVolume& volume, const Growth& growth) {
+  return growth.directory_bytes > 0 ? ListQuotaAccounts(volume, growth.directory) : QuotaAccounts();
+}
+
 Status CheckUserRoom(uint32_t user_id, const Budget& user, uint64_t byte_count) {
   if (user.HasRoom(byte_count)) return {};
   return MakeError(ErrorCode::kQuotaExceeded, "user {} uses {} bytes, and {} more would exceed its quota of {}",
                    user_id, user.used_bytes, byte_count, user.quota_bytes);
 }
 
-// kRecallNeeded if reserved bytes are in the way of `volume_bytes` more, or of `user_bytes` more for `user_id`.
-Status CheckReservations(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id,
-                         uint64_t user_bytes) {
+// kRecallNeeded if reserved bytes are in the way of `growth`.
+Status CheckReservations(const OperationContext& context, const Growth& growth) {
   LiveVolume& volume = context.volume;
-  if (GetVolumeBudget(volume).NeedsRecall(volume_bytes)) {
+  const QuotaAccounts directories = ListGrowingDirectories(volume, growth);
+  const auto needs_recall = [&](const Budget& tree) { return tree.NeedsRecall(growth.directory_bytes); };
+  if (GetVolumeBudget(volume).NeedsRecall(growth.volume_bytes)) {
     volume.header.quotas.reservation.shortage_time = context.time;
-  } else if (LoadUserBudget(volume, user_id).NeedsRecall(user_bytes)) {
-    Cached<UserAccount>& account = volume.LoadUserAccount(user_id);
+  } else if (LoadUserBudget(volume, growth.user_id).NeedsRecall(growth.user_bytes)) {
+    Cached<UserAccount>& account = volume.LoadUserAccount(growth.user_id);
     account->reservation.shortage_time = context.time;
     volume.SaveUserAccount(account);
+  } else if (const QuotaAccount* directory = FindDirectory(directories, needs_recall)) {
+    directory->record->value.shortage_time = context.time;
+    volume.map.cache().MarkDirty(*directory->record);
   } else {
     return {};
   }
-  return MakeError(ErrorCode::kRecallNeeded, "the quota for {} bytes is reserved for buffered writes", user_bytes);
+  return MakeError(ErrorCode::kRecallNeeded, "the quota for {} bytes is reserved for buffered writes",
+                   std::max(growth.user_bytes, growth.directory_bytes));
 }
 
-// Checks that the volume may use `volume_bytes` more, and the user `user_id` may use `user_bytes` more.
-Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id, uint64_t user_bytes) {
+Status CheckGrowth(const OperationContext& context, const Growth& growth) {
   LiveVolume& volume = context.volume;
-  const Budget total = volume_bytes > 0 ? GetVolumeBudget(volume) : Budget();
-  const Budget user = user_bytes > 0 ? LoadUserBudget(volume, user_id) : Budget();
-  if (!total.HasRoom(volume_bytes)) {
+  const Budget total = growth.volume_bytes > 0 ? GetVolumeBudget(volume) : Budget();
+  const Budget user = growth.user_bytes > 0 ? LoadUserBudget(volume, growth.user_id) : Budget();
+  const QuotaAccounts directories = ListGrowingDirectories(volume, growth);
+  if (!total.HasRoom(growth.volume_bytes)) {
     return MakeError(ErrorCode::kQuotaExceeded, "volume uses {} bytes, and {} more would exceed its quota of {}",
-                     total.used_bytes, volume_bytes, total.quota_bytes);
+                     total.used_bytes, growth.volume_bytes, total.quota_bytes);
   }
-  ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, user_bytes));
-  if (!total.HasRoom(total.reservation.retained_bytes + volume_bytes) ||
-      !user.HasRoom(user.reservation.retained_bytes + user_bytes)) {
+  ROWAN_RETURN_IF_ERROR(CheckUserRoom(growth.user_id, user, growth.user_bytes));
+  ROWAN_RETURN_IF_ERROR(CheckDirectoriesHaveRoom(directories, growth.directory_bytes));
+  if (total.NeedsRetainedBytes(growth.volume_bytes) || user.NeedsRetainedBytes(growth.user_bytes) ||
+      FindDirectory(directories, [&](const Budget& tree) { return tree.NeedsRetainedBytes(growth.directory_bytes); })) {
     return MakeError(context.is_buffered ? ErrorCode::kIoError : ErrorCode::kRecallNeeded, ErrorCause::kRetainedQuota,
                      "{}", kRetainedQuotaMessage);
   }
   // A recall waits for buffered changes, so they must not wait for a recall. See CheckLateChange for broken leases.
   if (context.is_buffered) return {};
-  return CheckReservations(context, volume_bytes, user_id, user_bytes);
+  return CheckReservations(context, growth);
 }
 
-// Returns how many bytes the lease on a file of `user_id` should have reserved.
-uint64_t ComputeReservation(const OperationContext& context, uint32_t user_id, const Allowance& allowance) {
+// Returns how many bytes the lease on `file` should have reserved.
+uint64_t ComputeReservation(const OperationContext& context, const Inode& file, const Allowance& allowance) {
   const uint64_t own_bytes = allowance.GetReservedBytes();
-  return std::min(
+  uint64_t byte_count = std::min(
       {std::clamp(kAllowanceGrowthFactor * allowance.committed_bytes, kInitialAllowanceBytes, kMaxAllowanceBytes),
        GetVolumeBudget(context.volume).ComputeShare(context.time, own_bytes),
-       LoadUserBudget(context.volume, user_id).ComputeShare(context.time, own_bytes)});
+       LoadUserBudget(context.volume, file.attributes.user_id).ComputeShare(context.time, own_bytes)});
+  for (const QuotaAccount& directory : ListQuotaAccounts(context.volume, file.parent)) {
+    const uint64_t counted_bytes = allowance.directory ? own_bytes : 0;
+    byte_count = std::min(byte_count, GetDirectoryBudget(directory).ComputeShare(context.time, counted_bytes));
+  }
+  return byte_count;
 }
 
 bool IsAllowanceRetained(LiveVolume& volume, const Inode& file) {
@@ -150,6 +203,39 @@ std::optional<uint32_t> FindChargedUser(LiveVolume& volume, const Operation& ope
   return std::nullopt;
 }
 
+// Returns a directory at or above a target of `operation` whose quota is short of bytes at about `time`, or InodeId().
+InodeId FindDirectoryWithShortage(LiveVolume& volume, const Operation& operation, WallTime time) {
+  for (const OperationTarget& target : GetProperties(operation).targets) {
+    const Inode& inode = volume.map.Load<Inode>(target.inode).value;
+    const QuotaAccounts directories = ListQuotaAccounts(volume, inode.IsDirectory() ? inode.id() : inode.parent);
+    // The outermost has the allowances of the others too.
+    for (auto next = directories.rbegin(); next != directories.rend(); ++next) {
+      if (GetDirectoryBudget(*next).HasShortage(time)) return next->id;
+    }
+  }
+  return InodeId();
+}
+
+// Lists the reserved allowances whose keys have `prefix`, and with `directory` only those under its quota.
+void AppendReservedAllowances(LiveVolume& volume, const Key& prefix, InodeId directory, std::vector<InodeId>& inodes) {
+  std::vector<std::pair<InodeId, InodeId>> accounts_by_inode;
+  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view value) {
+    const auto allowance = DecodeStored<Allowance>(volume.store(), SplitStamp(volume.store(), value).payload);
+    if (allowance.GetReservedBytes() > 0) {
+      KeyReader reader = KeyReader::SkipVolumePrefix(key);
+      reader.ReadInteger();
+      accounts_by_inode.emplace_back(reader.ReadInteger(), allowance.directory);
+    }
+    return directory || accounts_by_inode.size() < kMaxListedAllowanceCount;
+  });
+  for (const auto& [inode, account] : accounts_by_inode) {
+    if (inodes.size() >= kMaxListedAllowanceCount) return;
+    if (!directory || std::ranges::count(ListQuotaAccounts(volume, account), directory, &QuotaAccount::id) > 0) {
+      inodes.push_back(inode);
+    }
+  }
+}
+
 }  // namespace
 
 Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes) {
@@ -160,23 +246,27 @@ Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange&
       ConsumeAllowance(volume, file, mapped_bytes)) {
     return {};
   }
-  const uint32_t user_id = file.attributes.user_id;
-  if (GetVolumeBudget(volume).HasUnreservedRoom(mapped_bytes) &&
-      LoadUserBudget(volume, user_id).HasUnreservedRoom(mapped_bytes)) {
+  const auto lacks_room = [&](const Budget& budget) { return !budget.HasUnreservedRoom(mapped_bytes); };
+  if (!lacks_room(GetVolumeBudget(volume)) && !lacks_room(LoadUserBudget(volume, file.attributes.user_id)) &&
+      !FindDirectory(ListQuotaAccounts(volume, file.parent), lacks_room)) {
     return {};
   }
   uint64_t added_bytes = mapped_bytes;
   for (const Extent& replaced : volume.GetReader().ListExtents(file, range)) {
     added_bytes -= std::min<uint64_t>(added_bytes, replaced.source.length);
   }
-  return CheckGrowth(context, added_bytes, user_id, added_bytes);
+  return CheckGrowth(context, MakeFileGrowth(file, added_bytes));
+}
+
+Status CheckDirectoryRoom(const OperationContext& context, InodeId directory, uint64_t byte_count) {
+  return CheckGrowth(context, {.directory = directory, .directory_bytes = byte_count});
 }
 
 Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes) {
   if (!HasQuotas(context.volume) || context.feature_version < kFeatureVersion3) return {};
   if (IsAllowanceRetained(context.volume, file)) return {};
   const uint64_t byte_count = file.write_lease.queued_mask != 0 ? kMaxAllowanceBytes : payload_bytes;
-  return CheckReservations(context, byte_count, file.attributes.user_id, byte_count);
+  return CheckReservations(context, MakeFileGrowth(file, byte_count));
 }
 
 void RetainAllowance(LiveVolume& volume, Inode& file, SessionId holder) {
@@ -215,7 +305,11 @@ Status CheckAllocation(const OperationContext& context, const Inode& file, const
     return range.length <= file_bytes ? Status() : CheckUserRoom(user_id, user, range.length - file_bytes);
   }
   const Budget total = GetVolumeBudget(volume);
-  if (user.HasRoom(range.length) && total.HasRoom(range.length)) return {};
+  const QuotaAccounts directories = ListQuotaAccounts(volume, file.parent);
+  if (user.HasRoom(range.length) && total.HasRoom(range.length) &&
+      CheckDirectoriesHaveRoom(directories, range.length).ok()) {
+    return {};
+  }
   uint64_t added_bytes = range.length;
   // The parts bound the work of one entry. Beyond them, all of the file's data counts as being in the range.
   const uint64_t end_offset = std::min(range.offset + range.length, file.attributes.size);
@@ -230,6 +324,7 @@ Status CheckAllocation(const OperationContext& context, const Inode& file, const
   if (offset < end_offset) added_bytes -= std::min({added_bytes, end_offset - offset, file_bytes});
   if (added_bytes == 0) return {};
   ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, added_bytes));
+  ROWAN_RETURN_IF_ERROR(CheckDirectoriesHaveRoom(directories, added_bytes));
   if (total.HasRoom(added_bytes)) return {};
   return MakeError(ErrorCode::kQuotaExceeded, "the volume uses {} bytes, and {} more would exceed its quota of {}",
                    total.used_bytes, added_bytes, total.quota_bytes);
@@ -242,9 +337,8 @@ Status CheckChargeTransfer(const OperationContext& context, const Operation& ope
     const Inode& file = volume.map.Load<Inode>(set->inode).value;
     if (file.attributes.user_id == *set->user_id) return {};
     const uint64_t retained_bytes = set->size ? 0 : volume.FindAllowance(file).value_or(Allowance()).GetRetainedBytes();
-    ROWAN_RETURN_IF_ERROR(
-        CheckGrowth(context, /*volume_bytes=*/0, *set->user_id,
-                    std::min(file.GetChargedBytes(), set->size.value_or(kMaxFileBytes)) + retained_bytes));
+    const uint64_t byte_count = std::min(file.GetChargedBytes(), set->size.value_or(kMaxFileBytes)) + retained_bytes;
+    ROWAN_RETURN_IF_ERROR(CheckGrowth(context, {.user_id = *set->user_id, .user_bytes = byte_count}));
     if (!IsBlockedByOwnAllowance(volume, *set)) return {};
     return MakeError(ErrorCode::kRecallNeeded, "user {} has no room for the buffered writes to inode {}", *set->user_id,
                      set->inode);
@@ -252,7 +346,7 @@ Status CheckChargeTransfer(const OperationContext& context, const Operation& ope
   if (const auto* link = std::get_if<CreateLink>(&operation)) {
     const Inode& file = volume.map.Load<Inode>(link->inode).value;
     if (!file.anonymous_version) return {};
-    return CheckGrowth(context, file.uncharged_bytes, file.attributes.user_id, file.uncharged_bytes);
+    return CheckGrowth(context, MakeFileGrowth(file, file.uncharged_bytes));
   }
   return {};
 }
@@ -266,9 +360,10 @@ void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file) {
 bool HasRoomForWriteLease(const OperationContext& context, const Mutation& mutation, const MutationResult& result) {
   if (context.feature_version < kFeatureVersion3) return true;
   if (context.is_space_low || !result.attributes) return false;
-  return !HasQuotas(context.volume) ||
-         (mutation.accepts_allowance &&
-          ComputeReservation(context, result.attributes->user_id, {}) >= kMinAllowanceBytes);
+  if (!HasQuotas(context.volume)) return true;
+  const Inode& file = context.volume.map.Load<Inode>(result.attributes->inode).value;
+  if (mutation.is_from_old_host && !ListQuotaAccounts(context.volume, file.parent).empty()) return false;
+  return mutation.accepts_allowance && ComputeReservation(context, file, {}) >= kMinAllowanceBytes;
 }
 
 void GrantAllowance(const OperationContext& context, const Mutation& mutation, MutationResult& result) {
@@ -282,7 +377,7 @@ void GrantAllowance(const OperationContext& context, const Mutation& mutation, M
   Allowance allowance = begins_lease ? Allowance{.epoch = result.lease_epoch, .is_reserved = true}
                                      : volume.FindAllowance(file.value).value_or(Allowance());
   if (allowance.is_reserved) {
-    const uint64_t reserved_bytes = ComputeReservation(context, file->attributes.user_id, allowance);
+    const uint64_t reserved_bytes = ComputeReservation(context, file.value, allowance);
     allowance.limit_bytes = std::max(allowance.limit_bytes, allowance.committed_bytes + reserved_bytes);
     volume.SetAllowance(file.value, allowance);
     volume.SaveInode(file);
@@ -296,21 +391,19 @@ std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation&
       set != nullptr && IsBlockedByOwnAllowance(volume, *set)) {
     return {set->inode};
   }
-  Key prefix = volume.MakeKey(VolumeTable::kAllowances);
-  if (!GetVolumeBudget(volume).HasShortage(time)) {
-    const std::optional<uint32_t> user_id = FindChargedUser(volume, operation);
-    if (!user_id || !LoadUserBudget(volume, *user_id).HasShortage(time)) return {};
-    prefix = volume.MakeKey(VolumeTable::kAllowances, *user_id);
-  }
   std::vector<InodeId> inodes;
-  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view value) {
-    if (DecodeStored<Allowance>(volume.store(), SplitStamp(volume.store(), value).payload).GetReservedBytes() > 0) {
-      KeyReader reader = KeyReader::SkipVolumePrefix(key);
-      reader.ReadInteger();
-      inodes.emplace_back(reader.ReadInteger());
-    }
-    return inodes.size() < kMaxListedAllowanceCount;
-  });
+  const Key prefix = volume.MakeKey(VolumeTable::kAllowances);
+  if (GetVolumeBudget(volume).HasShortage(time)) {
+    AppendReservedAllowances(volume, prefix, InodeId(), inodes);
+    return inodes;
+  }
+  const std::optional<uint32_t> user_id = FindChargedUser(volume, operation);
+  if (user_id && LoadUserBudget(volume, *user_id).HasShortage(time)) {
+    AppendReservedAllowances(volume, volume.MakeKey(VolumeTable::kAllowances, *user_id), InodeId(), inodes);
+  }
+  if (const InodeId directory = FindDirectoryWithShortage(volume, operation, time)) {
+    AppendReservedAllowances(volume, prefix, directory, inodes);
+  }
   return inodes;
 }
 

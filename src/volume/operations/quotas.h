@@ -1,6 +1,7 @@
-// Enforces the quotas of a volume and of its users, and grants the allowances of write leases (WriteAllowance).
+// Enforces the quotas of a volume, its users and its directories, and grants the allowances of write leases
+// (WriteAllowance).
 //
-// An allowance is reserved from both the volume's quota and that of the file's owner, and a buffered write within it
+// An allowance is reserved from every quota that applies to its file, and a buffered write within it
 // never fails. Any other operation is kQuotaExceeded if the used bytes leave no room for it. If only reserved bytes
 // are in its way it is kRecallNeeded, and that quota grants no allowance until the operation has had time to retry.
 //
@@ -25,6 +26,8 @@ Status CheckLateChange(const OperationContext& context, const Inode& file, uint6
 Status CheckAllocation(const OperationContext& context, const Inode& file, const ByteRange& range);
 // Checks the operations that charge data which exists: a change of the owner, and the first link of an anonymous file.
 Status CheckChargeTransfer(const OperationContext& context, const Operation& operation);
+// Admits `byte_count` more in `directory`, of data that the volume and its owners are already charged for.
+Status CheckDirectoryRoom(const OperationContext& context, InodeId directory, uint64_t byte_count);
 // Stops counting the present data of `file` if it has no link. Its reclamation has to wait for every session (I14).
 void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file);
 

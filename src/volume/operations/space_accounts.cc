@@ -1,5 +1,5 @@
 // The methods of LiveVolume that keep the used and reserved bytes of the volume and of its users exact.
-#include "volume/map/live_volume.h"
+#include "volume/operations/directory_accounts.h"
 
 namespace rowan::volume {
 
@@ -46,6 +46,13 @@ void LiveVolume::SetAllowance(Inode& file, const std::optional<Allowance>& allow
   Cached<Allowance>& row = map.cache().Load<Allowance>(MakeKey(VolumeTable::kAllowances, user_id, file.id()));
   const Allowance previous = std::exchange(row.value, allowance.value_or(Allowance()));
   row.stamp = row->epoch;
+  row->directory =
+      allowance && header.quotas.directories.IsCounted(file.id()) ? GetAccountId(header, file.parent) : InodeId();
+  DirectoryTotals totals{.reserved_bytes = row->GetReservedBytes(), .retained_bytes = row->GetRetainedBytes()};
+  if (row->directory != previous.directory) AddToDirectoryAccounts(*this, row->directory, std::exchange(totals, {}));
+  totals.reserved_bytes -= previous.GetReservedBytes();
+  totals.retained_bytes -= previous.GetRetainedBytes();
+  AddToDirectoryAccounts(*this, previous.directory, totals);
   map.cache().Write(row);
   const uint64_t reserved_difference = row->GetReservedBytes() - previous.GetReservedBytes();
   const uint64_t retained_difference = row->GetRetainedBytes() - previous.GetRetainedBytes();

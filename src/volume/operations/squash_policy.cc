@@ -101,6 +101,8 @@ class SquashPolicy {
   Status Restrict(AbortTransaction& abort) { return RestrictUser(abort.user_id); }
   Status Restrict(KeepTransaction& keep) { return RestrictUser(keep.user_id); }
 
+  Status Restrict(SetDirectoryQuota& set) { return MakeSquashError(ErrorCode::kNotPermitted, set.inode); }
+
   // Every operation is listed, so that a new one does not compile until it has a policy.
   Status Restrict(OpenSession&) { return {}; }
   Status Restrict(CloseSession&) { return {}; }

@@ -1,24 +1,12 @@
 #include "volume/operations/user_quotas.h"
 
+#include "volume/operations/inode_scan.h"
+
 namespace rowan::volume {
 namespace {
 
 // One step uses up a ReclaimRecords command, so that a dry run reads all that the command needs.
 constexpr size_t kInodesPerStep = kReclamationBudget;
-
-// Visits up to kInodesPerStep stored inodes of branches, from `first_inode` on. Returns the key of the next one.
-std::optional<RecordKey> VisitBranchInodes(LiveVolume& volume, InodeId first_inode, auto visit) {
-  size_t count = 0;
-  for (const auto& [tag, branch] : volume.header.map.branches.branches) {
-    if (tag < GetBranchTag(first_inode)) continue;
-    for (const RecordKey& key : volume.map.ListStoredBranchKeys(
-             branch, {RecordKind::kInode, first_inode}, {RecordKind::kInode, kEndInode}, kInodesPerStep + 1 - count)) {
-      if (count++ == kInodesPerStep) return key;
-      visit(key, volume.map.LoadStoredBranchRecord<Inode>(branch, key.inode).value);
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -63,17 +51,11 @@ UserQuotaPage ListUserQuotas(LiveVolume& volume, uint32_t first_user_id, size_t 
 size_t CountNextInodes(LiveVolume& volume, bool is_dry_run) {
   InodeId& cursor = volume.header.quotas.first_uncounted_inode;
   std::map<uint32_t, uint64_t> bytes_by_user;
-  const auto count_inode = [&](const RecordKey&, const Inode& inode) {
+  const InodeId next_inode = VisitNextInodes(volume, cursor, kInodesPerStep, [&](const Inode& inode) {
     bytes_by_user[inode.attributes.user_id] += inode.GetChargedBytes();
-  };
-  std::optional<RecordKey> next_key;
-  if (!GetBranchTag(cursor)) {
-    next_key = volume.map.VisitLiveRecords<Inode>({RecordKind::kInode, cursor}, {RecordKind::kInode, kEndInode},
-                                                  kInodesPerStep, count_inode);
-  }
-  if (!next_key) next_key = VisitBranchInodes(volume, cursor, count_inode);
+  });
   if (is_dry_run) return kInodesPerStep;
-  cursor = next_key ? next_key->inode : kEndInode;
+  cursor = next_inode;
   for (const auto& [user_id, byte_count] : bytes_by_user) {
     Cached<UserAccount>& account = volume.LoadUserAccount(user_id);
     account->used_bytes += byte_count;

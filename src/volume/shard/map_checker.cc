@@ -27,6 +27,7 @@ MapChecker::MapChecker(std::unique_ptr<WriteBehindStore> snapshot, VolumeId volu
       prefix_(volume ? Key(Table::kVolumeData, volume) : Key()),
       cursor_(volume ? prefix_.view() : kFirstShardKey) {
   if (volume) {
+    directory_checker_ = std::make_unique<DirectoryChecker>(*store_, volume);
     unchecked_volumes_.insert(volume);
     return;
   }
@@ -36,6 +37,7 @@ MapChecker::MapChecker(std::unique_ptr<WriteBehindStore> snapshot, VolumeId volu
 }
 
 Status MapChecker::CheckNextPage() {
+  if (directory_checker_ && directory_checker_->AddNextInodes()) return store_->status();
   std::optional<std::string> next_key;
   size_t byte_count = 0;
   store_->Scan(cursor_, prefix_.GetPrefixEnd(), [&](std::string_view key, std::string_view value) {
@@ -66,6 +68,7 @@ void MapChecker::AddRecord(std::string_view key, std::string_view value) {
   if (table != Table::kVolumeData) return;
   if (volume != current_volume_) BeginVolume(volume);
   if (volume_checker_) volume_checker_->AddRecord(key, value);
+  if (directory_checker_) directory_checker_->AddRecord(key, value);
 }
 
 void MapChecker::BeginVolume(VolumeId volume) {
@@ -88,6 +91,7 @@ void MapChecker::FinishPass() {
   }
   summary_.defect_count += unchecked_volumes_.size() + (volume_checker_ ? volume_checker_->CountDefects() : 0);
   if (!only_volume_ || !volume_checker_) return;
+  summary_.has_wrong_directory_totals = !directory_checker_->AreTotalsCorrect();
   is_naming_files_ = true;
   if (summary_.defect_count == 0) return FinishPass();
   is_finished_ = false;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "rpc/schema/map_check.h"
+#include "volume/shard/directory_checker.h"
 #include "volume/shard/volume_checker.h"
 
 namespace rowan::volume {
@@ -33,6 +34,7 @@ class MapChecker {
   VolumeId current_volume_;
   // Null for a volume whose records are arriving or being deleted.
   std::unique_ptr<VolumeChecker> volume_checker_;
+  std::unique_ptr<DirectoryChecker> directory_checker_;  // Only for a single volume.
   std::set<VolumeId> unchecked_volumes_;
   // Those that may have records without being whole.
   std::set<VolumeId> clearing_volumes_;

@@ -295,16 +295,26 @@ struct MarkIncompleteInodesCommand {
   std::vector<InodeId> inodes;
 };
 
-using ShardOperation = std::variant<
-    CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
-    ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand, DeleteSnapshotCommand,
-    ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords, ForgetObjects, AdvanceMigration,
-    ReceiveVolumeCommand, SetSnapshotDeletedCommand, PurgeDeletedSnapshots, AcceptUnfinishedCommand,
-    BreakWriteLeaseCommand, ForwardObjects, SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand,
-    PurgeSnapshotCommand, RevertVolumeCommand, AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand,
-    SetUserQuotaCommand, DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
-    RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand, AdvanceCommitCommand,
-    DeleteBranchRecordsCommand, CreateShardCloneCommand, BeginCompositeCommand, ExtendCompositeCommand>;
+// A step of CountDirectoryInodes (volume/operations/directory_accounts.h). Requires feature version 5.
+struct CountDirectoriesCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  uint32_t inode_count = 0;
+};
+
+using ShardOperation =
+    std::variant<CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
+                 ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
+                 DeleteSnapshotCommand, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
+                 ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
+                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
+                 SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
+                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
+                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
+                 RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand,
+                 AdvanceCommitCommand, DeleteBranchRecordsCommand, CreateShardCloneCommand, BeginCompositeCommand,
+                 ExtendCompositeCommand, CountDirectoriesCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

@@ -11,6 +11,7 @@
 #include "volume/map/incomplete_inodes.h"
 #include "volume/map/reclamation.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/operations/mutation_dispatch.h"
 #include "volume/operations/relocation.h"
 #include "volume/operations/sessions.h"
@@ -86,6 +87,7 @@ class CommandExecutor {
   Result<Empty> Execute(const AdvanceCommitCommand& command);
   Result<Empty> Execute(const DeleteBranchRecordsCommand& command);
   Empty Execute(const ReclaimRecords& command);
+  Result<Empty> Execute(const CountDirectoriesCommand& command);
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
   Empty Execute(const CompareReplicasCommand& command);
@@ -233,6 +235,9 @@ Result<Empty> CommandExecutor::Execute(const CreateShardVolumeCommand& command) 
   if (shard_.store.Get(Key(Table::kMovedVolumes, id))) return Empty();
   VolumeHeader header{.is_block = command.block_size_bytes > 0, .usage = {.quota_bytes = command.quota_bytes}};
   if (term_) header.version_history = {shard_.group, term_};
+  if (feature_version_ >= kFeatureVersion5 && !header.is_block) {
+    header.quotas.directories.first_uncounted_inode = kEndInode;
+  }
   if (command.mirror_source) {
     header.backup.mirror = {.source_volume = command.mirror_source, .source_time = time_};
   }
@@ -404,6 +409,12 @@ Empty CommandExecutor::Execute(const ReclaimRecords& command) {
     shard_.cache.Trim();
   }
   return {};
+}
+
+Result<Empty> CommandExecutor::Execute(const CountDirectoriesCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  if (NeedsDirectoryCount(volume->header)) CountDirectoryInodes(*volume, command.inode_count);
+  return Empty();
 }
 
 Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {

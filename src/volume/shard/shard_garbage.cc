@@ -2,6 +2,7 @@
 
 #include "volume/backup/lost_ranges.h"
 #include "volume/map/reclamation.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/shard/live_shard.h"
 
 namespace rowan {
@@ -60,6 +61,22 @@ size_t ShardGarbage::TouchReclaimableRecords(uint32_t command_budget) {
         ListStored(shard_.store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), GetDeletionCount(budget)).size();
   }
   return record_count;
+}
+
+std::vector<VolumeId> ShardGarbage::ListUncountedVolumes() {
+  std::vector<VolumeId> ids;
+  for (const auto& [id, volume] : shard_.volumes) {
+    if (NeedsDirectoryCount(volume.header)) ids.push_back(id);
+  }
+  return ids;
+}
+
+void ShardGarbage::TouchUncountedInodes(VolumeId id, uint32_t inode_count) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  if (found.ok() && NeedsDirectoryCount((*found)->header)) {
+    CountDirectoryInodes(**found, inode_count, /*is_dry_run=*/true);
+  }
 }
 
 ObjectState ShardGarbage::GetObjectState(const ObjectId& object) {

@@ -84,6 +84,10 @@ class ShardGarbage {
   bool HasReclaimableRecords();
   // Reads the records that the next ReclaimRecords command will probably need, and returns their number.
   size_t TouchReclaimableRecords(uint32_t command_budget = 0);
+  // The volumes for which a CountDirectoriesCommand would have work.
+  std::vector<VolumeId> ListUncountedVolumes();
+  // Reads the records that it will need for the next `inode_count` inodes of the volume `id`.
+  void TouchUncountedInodes(VolumeId id, uint32_t inode_count);
   // Returns true while an unreferenced object waits for its gateway's watermark (I13).
   bool HasObjectsAboveWatermark();
   ObjectState GetObjectState(const ObjectId& object);

@@ -4,6 +4,7 @@
 #include "volume/map/difference.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/confinement.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/operations/mutation_dispatch.h"
 #include "volume/operations/relocation.h"
 #include "volume/operations/sessions.h"
@@ -25,11 +26,16 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   }
   if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
   if (const auto* list = std::get_if<ListTransactionsQuery>(&query)) return Answer(ListTransactions(volume, *list));
-  if (std::holds_alternative<GetUsageQuery>(query)) {
+  if (const auto* usage_query = std::get_if<GetDirectoryUsageQuery>(&query)) {
+    return AnswerUsageQuery(volume, *usage_query);
+  }
+  if (const auto* usage_query = std::get_if<GetUsageQuery>(&query)) {
     const VolumeHeader& header = volume.header;
     const Usage& usage = volume.GetVisibleUsage();
-    return Answer(VolumeUsage{usage.used_bytes, usage.quota_bytes, usage.inode_count, header.session_count,
-                              header.snapshot_name_count});
+    VolumeUsage answer{usage.used_bytes, usage.quota_bytes, usage.inode_count, header.session_count,
+                       header.snapshot_name_count};
+    if (usage_query->inode) ApplyDirectoryQuota(volume, usage_query->inode, answer);
+    return Answer(answer);
   }
   return volume.GetVisibleReader().AnswerQuery(query);
 }
@@ -78,9 +84,13 @@ void TouchRange(LiveVolume& volume, InodeId inode, ByteRange range) {
 
 template <typename T>
 void TouchOperation(LiveVolume& volume, const T& operation) {
-  if constexpr (requires { operation.inode; }) volume.map.Load<Inode>(operation.inode);
+  if constexpr (requires { operation.inode; }) {
+    const Inode& inode = volume.map.Load<Inode>(operation.inode).value;
+    if constexpr (std::is_same_v<T, WriteData>) TouchDirectoryAccounts(volume, inode.parent);
+  }
   if constexpr (requires { LookupQuery{operation.directory, operation.name}; }) {
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.directory, operation.name});
+    TouchDirectoryAccounts(volume, operation.directory);
   } else if constexpr (std::is_same_v<T, RenameEntry>) {
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.source_directory, operation.source_name});
     std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.target_directory, operation.target_name});

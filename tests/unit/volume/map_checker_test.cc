@@ -60,6 +60,11 @@ TEST_F(MapCheckerTest, FindsTheLossOfAnyCountedRecord) {
     shard_.disk.values.erase(key);
     const MapSummary damaged = shard_.CheckMap();
     EXPECT_NE(damaged.digest, whole.digest);
+    if (key[0] == 'v' && (key[9] == 'D' || key[9] == 'E')) {
+      EXPECT_TRUE(shard_.CheckMap(kVolume).has_wrong_directory_totals) << fmt::format("{:?}", key);
+      shard_.disk.values = values;
+      continue;
+    }
     // Nothing counts the shard's own records, the index of creations, or the marks of unfinished files.
     const bool is_counted = key[0] == 'l' || (key[0] == 'v' && key[9] != 'c' && key[9] != 'u' &&
                                               !(std::string_view("rh").find(key[9]) < 2 && key[10] == 'w'));

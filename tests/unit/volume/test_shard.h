@@ -60,7 +60,11 @@ class TestShard {
   explicit TestShard(MapOptions options = {}, CreateShardVolumeCommand volume = {});
   ~TestShard() {
     EXPECT_EQ(disk.store->status(), Status());
-    if (expects_whole_map) EXPECT_EQ(CheckMap().defect_count, 0);
+    if (!expects_whole_map) return;
+    EXPECT_EQ(CheckMap().defect_count, 0);
+    for (const VolumeId volume : state->queries().ListVolumes()) {
+      EXPECT_FALSE(CheckMap(volume).has_wrong_directory_totals);
+    }
   }
 
   template <typename T>

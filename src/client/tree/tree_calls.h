@@ -1,0 +1,49 @@
+// What `rowan tree` asks of one directory. For a path in a mount, the mount executes the call for the user whom the
+// kernel names, so the command needs no configuration. For VOLUME:PATH, the command executes it itself.
+//
+// To add a call: append it to TreeCall and its reply to TreeReply, and overload Execute in tree_calls.cc.
+#pragma once
+
+#include <variant>
+
+#include "client/volume_client.h"
+
+namespace rowan {
+
+// With VOLUME:PATH it is root, whom only the certificate's grant limits, as in an import.
+struct TreeCaller {
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  std::vector<uint32_t> supplementary_group_ids;
+  bool is_squashed = false;  // The user is root on a host whose root is squashed, and the ids are nobody's.
+};
+
+struct GetUsageCall {
+  static constexpr bool kChangesVolume = false;
+  using Reply = DirectoryUsagePage;
+
+  InodeId first_child;
+  bool lists_children = false;
+};
+
+// Returns once the writes that hosts had buffered are saved.
+struct SetQuotaCall {
+  static constexpr bool kChangesVolume = true;
+  using Reply = Empty;
+
+  uint64_t quota_bytes = 0;  // 0 removes the quota.
+};
+
+using TreeCall = std::variant<GetUsageCall, SetQuotaCall>;
+using TreeReply = std::variant<Empty, DirectoryUsagePage>;
+
+inline bool ChangesVolume(const TreeCall& call) {
+  return std::visit([]<typename Call>(const Call&) { return Call::kChangesVolume; }, call);
+}
+
+// The kernel has checked that `caller` may read `directory`. An encoded reply has at most kMaxTreeReplyBytes.
+Task<Result<TreeReply>> ExecuteTreeCall(VolumeClient& client, TreeCaller caller, InodeId directory, TreeCall call);
+
+inline constexpr size_t kMaxTreeReplyBytes = 15'000;
+
+}  // namespace rowan

@@ -1,0 +1,17 @@
+#include "fuse/live/tree_call_handler.h"
+
+namespace rowan {
+
+Task<Status> AnswerTreeCall(fuse_req_t request, CallerInspector& inspector, VolumeClient& client, InodeId directory,
+                            TreeCall call) {
+  Caller caller(*fuse_req_ctx(request), inspector, client.volume().is_root_squashed);
+  TreeCaller tree_caller{caller.user_id(), caller.group_id(), caller.ListSupplementaryGroups(), caller.is_squashed()};
+  Result<TreeReply> reply = co_await ExecuteTreeCall(client, std::move(tree_caller), directory, std::move(call));
+  const TransactionBuffer buffer =
+      EncodeBuffer(reply.ok() ? TreeOutcome{.reply = *std::move(reply)}
+                              : TreeOutcome{reply.code(), reply.status().message.substr(0, kMaxTreeReplyBytes)});
+  fuse_reply_ioctl(request, 0, &buffer, sizeof(buffer));
+  co_return Status{};
+}
+
+}  // namespace rowan

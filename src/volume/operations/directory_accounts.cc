@@ -1,0 +1,268 @@
+#include "volume/operations/directory_accounts.h"
+
+#include "volume/operations/inode_scan.h"
+#include "volume/operations/link_names.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr uint64_t kMinusOne = kMaxInteger;
+
+Key MakeChildKey(const LiveVolume& volume, InodeId parent, InodeId child) {
+  return volume.MakeKey(VolumeTable::kSubdirectories, parent, child);
+}
+
+void SetParent(LiveVolume& volume, InodeId id, DirectoryAccount& account, InodeId parent) {
+  if (account.parent) volume.store().Delete(MakeChildKey(volume, account.parent, id));
+  account.parent = parent;
+  if (parent) volume.store().Put(MakeChildKey(volume, parent, id), {});
+}
+
+void CreateAccount(LiveVolume& volume, InodeId id, Cached<DirectoryAccount>& account, InodeId parent) {
+  SetParent(volume, id, account.value, parent);
+  account.stamp = volume.header.version;
+}
+
+// Calls `visit(id, account)` for the account `id` and those above it. An absent one is below the root's.
+void VisitAccounts(LiveVolume& volume, InodeId id, auto visit) {
+  while (id) {
+    Cached<DirectoryAccount>& account = LoadDirectoryAccount(volume, id);
+    const InodeId parent = account.exists() || id == kRootInode ? account->parent : kRootInode;
+    visit(id, account);
+    id = parent;
+  }
+}
+
+bool IsAtOrAbove(LiveVolume& volume, InodeId ancestor, InodeId id) {
+  bool is_found = false;
+  VisitAccounts(volume, id, [&](InodeId visited, const auto&) { is_found |= visited == ancestor; });
+  return is_found;
+}
+
+// The hard links that a separate tree leaves behind have names in the volume, so the root's account takes them over.
+InodeId GetParentAccountId(LiveVolume& volume, InodeId directory, const InodeCharge& charge) {
+  if (directory == kRootInode || !charge.parent) return InodeId();
+  const InodeId parent = GetAccountId(volume.header, charge.parent);
+  if (charge.is_linked) return parent;
+  return LoadDirectoryAccount(volume, parent)->parent ? parent : kRootInode;
+}
+
+// Moves the account of `directory` below that of its parent, or creates it there.
+void AttachAccount(LiveVolume& volume, InodeId directory, const InodeCharge& charge) {
+  std::set<InodeId>& cyclic_directories = volume.header.quotas.directories.cyclic_directories;
+  cyclic_directories.erase(directory);
+  Cached<DirectoryAccount>& account = LoadDirectoryAccount(volume, directory);
+  InodeId parent = GetParentAccountId(volume, directory, charge);
+  if (account.exists() && parent == account->parent) return;
+  if (account.exists() ? IsAtOrAbove(volume, directory, parent) : parent == directory) {
+    cyclic_directories.insert(directory);
+    parent = kRootInode;
+  }
+  if (!account.exists()) return CreateAccount(volume, directory, account, parent);
+  DirectoryTotals difference;
+  difference.AddMultiple(account->totals, kMinusOne);
+  const InodeId previous_parent = account->parent;
+  SetParent(volume, directory, account.value, parent);
+  volume.map.cache().MarkDirty(account);
+  AddToDirectoryAccounts(volume, parent, account->totals);
+  AddToDirectoryAccounts(volume, previous_parent, difference);
+}
+
+void SetAccountQuota(LiveVolume& volume, InodeId directory, uint64_t quota_bytes) {
+  Cached<DirectoryAccount>& account = LoadDirectoryAccount(volume, directory);
+  if (quota_bytes == account->quota_bytes) return;
+  uint64_t& quota_count = volume.header.quotas.directories.quota_count;
+  quota_count += quota_bytes != 0;
+  quota_count -= std::exchange(account->quota_bytes, quota_bytes) != 0;
+  volume.map.cache().MarkDirty(account);
+}
+
+void ApplyChargeDifference(LiveVolume& volume, InodeId id, const InodeCharge& previous, const InodeCharge& current) {
+  const auto [previous_account, previous_totals] = GetOwnTotals(volume.header, id, previous);
+  auto [account, totals] = GetOwnTotals(volume.header, id, current);
+  if (account == id && current.is_directory) {
+    AttachAccount(volume, id, current);
+    SetAccountQuota(volume, id, current.byte_count);
+  } else if (previous_account == id && previous.is_directory) {
+    volume.header.quotas.directories.cyclic_directories.erase(id);
+    SetAccountQuota(volume, id, 0);
+  }
+  if (account != previous_account) AddToDirectoryAccounts(volume, account, std::exchange(totals, {}));
+  totals.AddMultiple(previous_totals, kMinusOne);
+  AddToDirectoryAccounts(volume, previous_account, totals);
+}
+
+// Before feature version 5, a file kept its parent after the removal of that link.
+void RepairParent(LiveVolume& volume, InodeId id) {
+  const VolumeHeader& header = volume.header;
+  if (GetBranchTag(id) || header.backup.visible_snapshot || header.backup.IsMirror() || volume.map.IsClaimed(id)) {
+    return;
+  }
+  Cached<Inode>& file = volume.map.Load<Inode>(id);
+  if (IsLinked(&file.value) && UseRemainingLink(volume, file.value)) volume.SaveInode(file);
+}
+
+DirectoryUsage MakeUsage(LiveVolume& volume, const Inode& directory) {
+  const DirectoryTotals& totals = GetTreeTotals(volume, directory.id());
+  const bool counts_itself = totals.directory_count > 0 && IsLinked(&directory);
+  return {.directory = directory.id(),
+          .name = directory.name,
+          .allocated_bytes = totals.linked_bytes,
+          .file_count = totals.file_count,
+          .directory_count = totals.directory_count - counts_itself,
+          .quota_bytes = directory.quota_bytes,
+          .charged_bytes = totals.GetChargedBytes()};
+}
+
+// The directory whose account has the inode `id`.
+InodeId GetOwnDirectory(LiveVolume& volume, InodeId id) {
+  const Inode& inode = volume.map.Load<Inode>(id).value;
+  return inode.IsDirectory() ? id : inode.parent;
+}
+
+}  // namespace
+
+InodeId GetAccountId(const VolumeHeader& header, InodeId directory) {
+  if (!GetBranchTag(directory)) return directory ? directory : kRootInode;
+  const auto branch = header.map.branches.branches.find(GetBranchTag(directory));
+  const InodeId live_directory = RemoveBranchTag(directory);
+  if (!live_directory) return kRootInode;
+  return branch != header.map.branches.branches.end() && branch->second.IsNew(live_directory) ? directory
+                                                                                              : live_directory;
+}
+
+std::pair<InodeId, DirectoryTotals> GetOwnTotals(const VolumeHeader& header, InodeId id, const InodeCharge& charge) {
+  if (!charge.exists) return {};
+  // The inherited records of a branch have no row, so they must add nothing.
+  const bool is_live = !GetBranchTag(id);
+  const bool has_live_name = is_live && charge.is_linked;
+  if (charge.is_directory) {
+    if (GetAccountId(header, id) != id) return {};
+    return {id, {.inode_count = 1, .directory_count = has_live_name}};
+  }
+  return {GetAccountId(header, charge.parent),
+          {.inode_count = is_live,
+           .file_count = has_live_name,
+           .linked_bytes = has_live_name ? charge.byte_count : 0,
+           .unlinked_bytes = has_live_name ? 0 : charge.byte_count}};
+}
+
+void AddToDirectoryAccounts(LiveVolume& volume, InodeId account, const DirectoryTotals& difference) {
+  if (difference == DirectoryTotals()) return;
+  RecordCache& cache = volume.map.cache();
+  VisitAccounts(volume, account, [&](InodeId id, Cached<DirectoryAccount>& record) {
+    if (!record.exists()) CreateAccount(volume, id, record, id == kRootInode ? InodeId() : kRootInode);
+    record->totals.AddMultiple(difference, 1);
+    if (record->totals != DirectoryTotals()) return cache.MarkDirty(record);
+    SetParent(volume, id, record.value, InodeId());
+    cache.Delete(record);
+  });
+}
+
+void LiveVolume::ChangeDirectoryCharge(Cached<Inode>& inode, const InodeCharge& charge) {
+  const InodeCharge previous = std::exchange(inode.saved_charge, charge);
+  if (!header.quotas.directories.IsCounted(inode->id())) return;
+  ApplyChargeDifference(*this, inode->id(), previous, charge);
+  if (inode->has_allowance && previous.parent != charge.parent) SetAllowance(inode.value, FindAllowance(inode.value));
+}
+
+// Once every parent is final, each of these accounts is its own tree's only link to the root, so any order works.
+void ResolveDirectoryCycles(LiveVolume& volume) {
+  for (const InodeId directory : std::set(volume.header.quotas.directories.cyclic_directories)) {
+    AttachAccount(volume, directory, volume.map.Load<Inode>(directory).saved_charge);
+  }
+}
+
+QuotaAccounts ListQuotaAccounts(LiveVolume& volume, InodeId directory) {
+  QuotaAccounts accounts;
+  if (volume.header.quotas.directories.quota_count == 0) return accounts;
+  VisitAccounts(volume, GetAccountId(volume.header, directory), [&](InodeId id, Cached<DirectoryAccount>& account) {
+    if (account->quota_bytes != 0) accounts.push_back({id, &account});
+  });
+  return accounts;
+}
+
+std::vector<InodeId> ListSubdirectories(LiveVolume& volume, InodeId directory, InodeId first_child, size_t max_count) {
+  std::vector<InodeId> children;
+  for (const StoredPair& row : ListStored(volume.store(), MakeChildKey(volume, directory, first_child),
+                                          MakeChildKey(volume, directory, kFirstBranchInode), max_count)) {
+    KeyReader reader = KeyReader::SkipVolumePrefix(row.key);
+    reader.ReadInteger();
+    children.emplace_back(reader.ReadInteger());
+  }
+  return children;
+}
+
+void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run) {
+  InodeId& cursor = volume.header.quotas.directories.first_uncounted_inode;
+  std::vector<Inode> inodes;
+  const InodeId next_inode = VisitNextInodes(volume, std::max(cursor, kRootInode), max_count,
+                                             [&](const Inode& inode) { inodes.push_back(inode); });
+  if (!is_dry_run) cursor = next_inode;
+  for (Inode& inode : inodes) {
+    if (is_dry_run) {
+      TouchDirectoryAccounts(volume, inode.parent);
+      if (inode.IsDirectory()) LoadDirectoryAccount(volume, inode.id());
+      if (!inode.earlier_links.empty()) FindLinkName(volume, inode);
+      continue;
+    }
+    ApplyChargeDifference(volume, inode.id(), {}, inode.GetCharge());
+    if (inode.has_allowance) volume.SetAllowance(inode, volume.FindAllowance(inode));
+    if (!inode.earlier_links.empty()) RepairParent(volume, inode.id());
+  }
+}
+
+void TouchDirectoryAccounts(LiveVolume& volume, InodeId directory) {
+  if (!volume.header.quotas.directories.first_uncounted_inode) return;
+  const InodeId id = GetAccountId(volume.header, directory);
+  // Those above a cached account are used at least as often.
+  const auto* cached = volume.map.cache().Peek<DirectoryAccount>(volume.MakeKey(VolumeTable::kDirectoryAccounts, id));
+  if (cached == nullptr) VisitAccounts(volume, id, [](InodeId, const auto&) {});
+}
+
+Result<Answer> AnswerUsageQuery(LiveVolume& volume, const GetDirectoryUsageQuery& query) {
+  const VolumeHeader& header = volume.header;
+  if (GetBranchTag(query.directory)) {
+    return MakeError(ErrorCode::kNotSupported, "the directories of a transaction have no totals");
+  }
+  ROWAN_RETURN_IF_ERROR(volume.GetVisibleReader().AnswerQuery(GetAttributesQuery{query.directory}));
+  const auto find_visible = [&](InodeId id) {
+    return volume.map.Find<Inode>(std::max(header.backup.visible_snapshot, volume.map.GetHidingSnapshot(id)), id);
+  };
+  const Inode* const directory = find_visible(query.directory);
+  if (directory == nullptr) return MakeStaleInodeError(query.directory);
+  ROWAN_RETURN_IF_ERROR(ValidateDirectory(*directory));
+  DirectoryUsagePage page{.total = MakeUsage(volume, *directory),
+                          .is_counting = NeedsDirectoryCount(header),
+                          .has_staged_changes = header.backup.visible_snapshot || header.map.branches.merge_snapshot};
+  const size_t max_count = std::min(query.max_child_count, GetDirectoryUsageQuery::kMaxChildCount);
+  if (max_count == 0) return Answer(std::move(page));
+  std::vector<InodeId> children = ListSubdirectories(volume, query.directory, query.first_child, max_count + 1);
+  if (children.size() > max_count) {
+    page.next_child = children.back();
+    children.pop_back();
+  }
+  for (const InodeId id : children) {
+    const Inode* const child = find_visible(id);
+    if (IsLinked(child) && child->parent == query.directory) page.children.push_back(MakeUsage(volume, *child));
+  }
+  return Answer(std::move(page));
+}
+
+void ApplyDirectoryQuota(LiveVolume& volume, InodeId inode, VolumeUsage& usage) {
+  if (volume.header.quotas.directories.quota_count == 0) return;
+  const QuotaAccounts accounts = ListQuotaAccounts(volume, GetOwnDirectory(volume, inode));
+  // From the outermost inwards.
+  for (auto next = accounts.rbegin(); next != accounts.rend(); ++next) {
+    const DirectoryAccount& account = next->record->value;
+    if (usage.quota_bytes != 0) {
+      const uint64_t room_bytes = usage.quota_bytes - std::min(usage.quota_bytes, usage.used_bytes);
+      usage.outer_room_bytes = std::min(room_bytes, usage.outer_room_bytes.value_or(room_bytes));
+    }
+    usage.quota_bytes = account.quota_bytes;
+    usage.used_bytes = account.totals.GetChargedBytes();
+    usage.inode_count = account.totals.file_count + account.totals.directory_count;
+  }
+}
+
+}  // namespace rowan::volume
