@@ -28,5 +28,6 @@ receives 0.12 MiB instead of 125 MiB. A cold comparison took 1.11, 1.14 and 1.13
 1.03 s without, alternating on an idle machine: a cost of up to a tenth is not excluded.
 
 The queue first held slices of the receive buffers, and a batch of 2 MiB was copied into a huge page. Each reply then faulted a new buffer in. Now an insertion
-copies into an aligned batch of 1 MiB, which is written as it is: 2,083 faults per cold task instead of 2,937, against 1,232 without the cache. With guesses,
+copies into a batch of 1 MiB: 2,083 faults per cold task instead of 2,937, against 1,232 without the cache. With guesses,
 1,800 of a task's 3,900 faults were still in new batches. Keeping the last written one saved 400. The rest are probably bursts that outrun a busy disk.
+Those counts are of a build that wrote the batch without the copy into a huge page. That was undone, because a virtual disk needs 60% longer for small pages (`direct-writes.md`).

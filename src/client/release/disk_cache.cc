@@ -8,7 +8,6 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "runtime/page_buffer.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -215,7 +214,7 @@ DiskCache::Batch& DiskCache::GetOpenBatch(size_t length) {
   const uint64_t max_cost = std::min<uint64_t>(segment_bytes_, kMaxBatchBytes);
   if (queue_.empty() || queue_.back().cost + GetEntryCost(length) > max_cost) {
     // A reply may still refer to its entries.
-    if (spare_pages_.empty() || spare_pages_.IsShared()) spare_pages_ = AllocatePages(RoundUpToPage(max_cost));
+    if (spare_pages_.empty() || spare_pages_.IsShared()) spare_pages_ = Buffer::Allocate(RoundUpToPage(max_cost));
     queue_.push_back({std::exchange(spare_pages_, {})});
   }
   return queue_.back();

@@ -96,7 +96,7 @@ class DiskCache {
 
   // The entries of one write.
   struct Batch {
-    Buffer pages;  // Aligned for direct I/O. The entries fill its first `size` bytes.
+    Buffer pages;  // The entries fill its first `size` bytes.
     size_t size = 0;
     uint64_t cost = 0;
     std::vector<IndexRecord> records;  // Their positions are those in `pages`.

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <functional>
 #include <mutex>
 #include <vector>
@@ -10,7 +11,6 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "runtime/disk.h"
-#include "runtime/page_buffer.h"
 
 namespace rowan {
 namespace {
@@ -31,6 +31,12 @@ char* MapHugePage() {
   // Without transparent huge pages the memory has ordinary pages, which only cost speed.
   madvise(page, kHugePageBytes, MADV_HUGEPAGE);
   return page;
+}
+
+Buffer AllocatePages(size_t size) {
+  auto* pages = static_cast<char*>(std::aligned_alloc(kPageBytes, RoundUpToPage(size)));
+  ROWAN_CHECK(pages != nullptr);
+  return {std::shared_ptr<char>(pages, std::free), size};
 }
 
 }  // namespace
@@ -68,7 +74,6 @@ StagingPool::StagingPool() {
 }
 
 BufferList StagingPool::Stage(const BufferList& data) {
-  if (data.buffers().size() == 1 && HasWholePages(data.buffers().front())) return data;
   BufferList staged;
   while (staged.size() < data.size()) {
     const size_t size = std::min(data.size() - staged.size(), kHugePageBytes);

@@ -12,8 +12,7 @@ class StagingPool {
  public:
   StagingPool();
 
-  // Returns a copy of `data` in buffers that each start on a page boundary, and that any thread may release. One
-  // buffer of whole pages is returned as it is.
+  // Returns a copy of `data` in buffers that each start on a page boundary, and that any thread may release.
   BufferList Stage(const BufferList& data);
 
  private:
