@@ -19,3 +19,57 @@ The smallest cluster with a quarter of the hosts and servers, and the full-size 
 | 15 | 4 | 2 stores and 2 gateways, in 5 racks |
 | 10 | 3 | A site |
 | 32 | 4 | 50 hosts |
+
+The machines are VMs whose network is a tunnel in user space, with round trips of 2 ms or more. They lost 15 to 25% of their CPU time to other
+guests on average, and single ones 60%. Every figure is from one run of `tools/farm_wave.py`, with the options of [the full wave](farm-wave.md).
+
+## Commit a6c1bb4e
+
+No run had a wrong answer or an error.
+
+### The wave and its release
+
+| | Default mounts, with one site down | `--write-back`, under `rowan-exec` |
+|---|---|---|
+| Verified tasks; per second until the last has ended | 3,450; 57 | 4,252; 76 |
+| 90% of the tasks are verified, s | 40 | 39 |
+| The limit: 85 ms per task, and 28.7 MB at the tunnel's 8.0 and 6.9 ms per MB, s | 8.4 | 9.7 |
+| **Time over the limit** | **4.8** | **4.0** |
+| First tasks: half of the machines have finished, 90%, the last, s | 25, 43, 61 | 20, 35, 44 |
+| Cold start: p50, longest, s | 5.0, 23.1 | 3.4, 12.7 |
+| Hosts: computing, sending, waiting for I/O, idle, stolen, % | 53, 20, 7, 4, 16 | 54, 22, 8, 1, 16 |
+| Per task: the hosts' CPU time, ms; packets; MB received | 1,220; 2,197; 34 | 927; 1,867; 31 |
+
+One machine missed the start of the second wave by 0.6 s, and is left out. The last machines of the first had lost 55% of their CPU time.
+
+The release was staged in 4.9 s, beside a transaction that stayed half done and one that committed seven times. All 1,600 hosts resolved it
+within **0.72 s** of the start of its activation. None went back, and none read a mixed texture set.
+
+Small tasks in one directory made 908 per second. A create or a rename took 110 ms, and an open of a replaced file 115 ms, while a gateway's
+call took 24 ms for a commit and 15 ms for a validation. So the guess that one exchange waits for a slow lease holder was wrong: revocations took
+3.6 ms on average. A system call is several exchanges in series, on hosts without a free core. The leader put only 1.6 commits into an entry.
+The first attempt at this wave missed its start, because its set-up took 25 s.
+
+### The peak load and faults
+
+4 KiB operations on one block volume of 1 GiB, 10 reads per write, Zipf 0.99, from 1,600 sessions.
+
+| Load | Operations per second | Reads: p50, p99, ms | Writes | Packets per second from a machine of stores and gateways |
+|---|---|---|---|---|
+| Closed loop | 230,000 | 113, 587 | 164, 705 | 19,800 |
+| Open loop | 150,000 | 56, 285 | 71, 327 | 20,000 |
+
+A quarter of the peak is 412,500. The machines of the stores and gateways end it, and not the leader, whose loop had 66% of a core. They send as
+many packets at 65% of the load as at 100%, so they are saturated at either, and the latency is that of their queues.
+
+| Fault at 140,000 operations per second | Longest request in the majority, s |
+|---|---|
+| None | 0.8 |
+| A gateway pauses for 30 s | 1.9 |
+| The leader falls silent and loses power, during that pause | 2.2 |
+| A rack with a meta server, and 100 hosts, are cut off for 10 s | 1.8 |
+| Another rack is cut off for good | 1.7 |
+
+Afterwards every block was compared with the 1,080,304 acknowledged writes, and none was lost. Then all servers lost power under 100,000 operations
+per second, and restarted without that rack and one meta server. They served about 2 s later, and none of 362,242 acknowledged writes was lost. The
+oldest requests waited for 10 s more, while the backlog was served.
