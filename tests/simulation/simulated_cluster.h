@@ -78,21 +78,18 @@ class SimulatedCluster {
   // Fills in a new request id, unless the request has one.
   template <typename Request>
   Task<Result<typename Request::Response>> CallCatalog(Request request, Duration timeout = kCallTimeout) {
-    if constexpr (requires { request.request_id; }) {
-      if (!request.request_id) request.request_id = MakeRequestId();
-    }
+    FillRequestId(request);
     co_return co_await GetGroupClient(kCatalogGroup).Call(request, timeout);
   }
   template <typename Request>
   Task<Result<typename Request::Response>> CallShard(Request request, Duration timeout = kCallTimeout) {
-    if constexpr (requires { request.request_id; }) {
-      if (!request.request_id) request.request_id = MakeRequestId();
-    }
+    FillRequestId(request);
     co_return co_await GetGroupClient(request.group).Call(request, timeout);
   }
   // As CallShard, and follows `request.volume` to the shard that has it.
   template <typename Request>
   Task<Result<typename Request::Response>> CallVolume(Request request) {
+    FillRequestId(request);  // As in a real command, the attempts at all shards are one request.
     for (const TimePoint deadline = runtime().Now() + kCallTimeout;; co_await runtime().Sleep(50ms)) {
       auto result = co_await CallShard(request);
       if (result.code() != ErrorCode::kVolumeMoved || runtime().Now() >= deadline) co_return result;
@@ -138,6 +135,13 @@ class SimulatedCluster {
   uint64_t GetMetric(const std::string& name, const std::string& host_name = {});
 
  private:
+  template <typename Request>
+  void FillRequestId(Request& request) {
+    if constexpr (requires { request.request_id; }) {
+      if (!request.request_id) request.request_id = MakeRequestId();
+    }
+  }
+
   NodeInfo MakeNodeInfo(NodeKind kind, uint32_t cell);
   std::vector<Address> ListMetaAddresses() const;
   Task<> RunNode(Runtime& runtime, std::string name);
