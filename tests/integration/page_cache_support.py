@@ -125,6 +125,16 @@ def is_waiting_for_mount(task_directory):
     return any(name in (task_directory / "wchan").read_text() for name in ("request_wait_answer", "fuse"))
 
 
+def count_ring_files(pid):
+    """Returns the number of files that are registered with the io_uring instances of the process."""
+    total_count = 0
+    for path in Path(f"/proc/{pid}/fdinfo").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            total_count += sum(int(line.split()[1]) for line in path.read_text().splitlines()
+                               if line.startswith("UserFiles:"))
+    return total_count
+
+
 def list_wait_channels(pid):
     """Returns the kernel function in which each remaining thread of the process sleeps."""
     command = ["ps", "-L", "-o", "stat=,wchan:40=", "-p", str(pid)]

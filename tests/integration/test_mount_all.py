@@ -11,6 +11,7 @@ import pytest
 
 from harness import run_rowan, wait_until
 from mount_support import MIB, expect_errno, requires_root, run, start_python
+from page_cache_support import count_ring_files
 from takeover_support import CHANGING_SCRIPT, RESTARTS, is_locked
 
 VOLUMES = ["assets", "shots"]
@@ -168,9 +169,8 @@ print(count)
     counts = [int(process.communicate("\n", 120)[0]) for process in processes]
     assert (client.path / "shots/work/log").read_text().split() == [str(number) for number in range(counts[0])]
     assert sorted(map(int, os.listdir(other))) == list(range(counts[1]))
-    # A ring would keep the state directory locked while a killed server's thread waits for a reply.
-    with open(f"/proc/{client.get_pid()}/maps") as mappings:
-        assert "io_uring" not in mappings.read()
+    # A ring's file would keep the state directory locked while a killed server's thread waits for a reply.
+    assert count_ring_files(client.get_pid()) == 0
 
 
 def test_failed_attachment_is_repeated_after_an_outage(cluster):

@@ -17,6 +17,7 @@ import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from harness.network import count_tcp_bytes
+from page_cache_support import count_ring_files
 
 STABLE_CONTENT = random.Random(1).randbytes(3_000_000)
 MADV_PAGEOUT = 21
@@ -274,6 +275,11 @@ def test_mount_that_is_killed_during_an_invalidation_exits(channel, kills_superv
     if not Path("/proc/self/wchan").exists():
         pytest.skip("the kernel does not show where a thread waits")
     channel.remount("--io-timeout", 20)
+    channel.measure_stable_read()
+    wait_until(lambda: any(path.stat().st_size for path in channel.client.state_directory.glob("cache/*/index")),
+               "the mount has written its disk cache")
+    # Where the blocked thread survives SIGKILL, so does the ring, and the successor would wait for its file's lock.
+    assert count_ring_files(channel.client.get_pid()) == 0
     with open(channel.current / "textures/changing"):
         channel.publish("two")
         channel.cluster.run("release", "retain", "assets", 1)

@@ -2,9 +2,13 @@
 
 `test_changes_apply_once_across_restarts_and_detachments` hung in 4 of 16 runs. A thread of the killed server waited in `statx` for its own mount,
 which only the successor could answer. That thread has private descriptors, but it keeps the address space, and so the mapping of an io_uring. The ring
-retains the lock on the state directory, for which the successor waited.
+retained the lock on the state directory, for which the successor waited.
 
-A live mount had no ring until its floor was written directly: the successor's read of the floor then missed the page cache, and that created one.
-Now a read from the start of a file creates none. The test also checks that the mount has no ring.
+| Fix | Outcome |
+|---|---|
+| A read from the start of a file creates no ring | Removed. It spared only a mount that reads nothing but record files. |
+| A ring retains the lock only from its first write on | Kept. It is not enough for a release mount, whose ring wrote the disk cache. |
+| Only synced writes use the ring, and a mount makes those on a worker | Added. No mount's ring retains anything. It costs the disk cache one wake-up per batch. |
 
-A release mount needs its ring for the disk cache, as in 0.4, and sends notifications that can wait. No hang has been seen there, but none is excluded.
+The release mount's deadlock was real. On Linux 6.1, `test_mount_that_is_killed_during_an_invalidation_exits` hangs without the last fix once the mount has
+written its disk cache. On 7.3 the blocked thread dies, so the test also checks that the ring has no registered file.

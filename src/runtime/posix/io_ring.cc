@@ -34,9 +34,8 @@ class KernelRing final : public IoRing {
     return Submit(IORING_OP_READV, descriptor, offset, std::move(destination), 0);
   }
 
-  Task<int> Write(int descriptor, uint64_t offset, BufferList source, Durability durability) override {
-    return Submit(IORING_OP_WRITEV, descriptor, offset, std::move(source),
-                  durability == Durability::kSynced ? RWF_DSYNC : 0);
+  Task<int> Write(int descriptor, uint64_t offset, BufferList source) override {
+    return Submit(IORING_OP_WRITEV, descriptor, offset, std::move(source), RWF_DSYNC);
   }
 
  private:
@@ -46,8 +45,6 @@ class KernelRing final : public IoRing {
     Future<int> result;
   };
 
-  // Not before the first write. The ring's mapping lasts until the process's last thread has ended, and a thread of a
-  // killed mount can wait for a reply from its successor, which would wait for this descriptor.
   bool RetainDescriptor() {
     if (!is_descriptor_retained_) {
       is_descriptor_retained_ = io_uring_register_files(&ring_, &retained_descriptor_, 1) == 0;

@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "base/buffer.h"
-#include "runtime/disk.h"
 #include "runtime/posix/event_loop.h"
 
 namespace rowan {
@@ -22,8 +21,10 @@ class IoRing {
   // Both return a byte count or a negated error number, and 0 if the ring is full. A cancelled request retains its
   // buffers until the kernel has finished with them.
   virtual Task<int> Read(int descriptor, uint64_t offset, Buffer destination) = 0;
-  // kSynced makes only these bytes durable. `source` has at most IOV_MAX buffers.
-  virtual Task<int> Write(int descriptor, uint64_t offset, BufferList source, Durability durability) = 0;
+  // Makes only these bytes durable. `source` has at most IOV_MAX buffers. A mount must not call it: the ring's mapping
+  // lasts until the process's last thread has ended, and a thread of a killed mount can wait for a reply from its
+  // successor, which would wait for `retained_descriptor`.
+  virtual Task<int> Write(int descriptor, uint64_t offset, BufferList source) = 0;
 };
 
 }  // namespace rowan

@@ -213,7 +213,9 @@ class PosixFile final : public File {
     if (const int descriptor = file->GetDirectDescriptor(); descriptor >= 0) {
       const BufferList pages = workers.staging_pool.Stage(data);
       int result = 0;
-      if (IoRing* ring = workers.GetRing()) result = co_await ring->Write(descriptor, offset, pages, durability);
+      // A mount's disk cache writes with kBuffered, and a mount's ring must not write (IoRing::Write).
+      IoRing* const ring = durability == Durability::kSynced ? workers.GetRing() : nullptr;
+      if (ring != nullptr) result = co_await ring->Write(descriptor, offset, pages);
       if (result == 0) {
         result = co_await workers.writers.Run([=] { return file->WriteDirect(offset, pages, durability); });
       }
@@ -256,9 +258,7 @@ class PosixFile final : public File {
       if (workers.loop.ChargeInlineIo(length)) co_await workers.loop.Yield();
       filled_size = file->ReadCached(offset, buffer.mutable_span());
       if (filled_size == length) co_return buffer;
-      // Reading a file from its start creates no ring, so a live mount, which reads only record files, has none. A
-      // ring retains `write_lock` until the last thread exits, and a killed mount's thread may wait for its successor.
-      if (IoRing* ring = workers.ring || offset > 0 ? workers.GetRing() : nullptr) {
+      if (IoRing* ring = workers.GetRing()) {
         const Buffer rest = buffer.Slice(filled_size, length - filled_size);
         filled_size += std::max(co_await ring->Read(file->descriptor(), offset + filled_size, rest), 0);
         if (filled_size == length) co_return buffer;

@@ -196,7 +196,7 @@ TEST_F(DiskTest, WaitsForTheWritesOfAPreviousProcess) {
 }
 
 // A killed mount's ring outlives it while one of its threads waits for the successor's reply.
-TEST_F(DiskTest, RingRetainsTheWriteLockOnlyAfterAWrite) {
+TEST_F(DiskTest, RingRetainsTheWriteLockOnlyAfterASyncedWrite) {
   const auto count_retained_files = [] {
     std::optional<int> total_count;
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
@@ -211,11 +211,12 @@ TEST_F(DiskTest, RingRetainsTheWriteLockOnlyAfterAWrite) {
   const Buffer page = Buffer::Copy(std::string(kPageBytes, 'x'));
   ASSERT_TRUE(RunTask(file->WriteUncachedOnWorker(0, page)).ok());
   ASSERT_TRUE(RunTask(file->ReadUncached(0, kPageBytes)).ok());
-  const std::optional<int> count_after_read = count_retained_files();
   ASSERT_TRUE(RunTask(file->WriteUncached(0, page, Durability::kBuffered)).ok());
+  const std::optional<int> initial_count = count_retained_files();
+  ASSERT_TRUE(RunTask(file->WriteUncached(0, page, Durability::kSynced)).ok());
   // Without io_uring or direct I/O, neither has a value.
-  EXPECT_EQ(count_after_read.value_or(0), 0);
-  EXPECT_EQ(count_retained_files(), count_after_read ? std::optional(1) : std::nullopt);
+  EXPECT_EQ(initial_count.value_or(0), 0);
+  EXPECT_EQ(count_retained_files(), initial_count ? std::optional(1) : std::nullopt);
 }
 
 using RecordFileTest = PosixFixture;
