@@ -65,6 +65,27 @@ ended 2.03 s after the failure. A silent gateway remains the slowest event: a le
 The leader asks a file's watchers whether they still have it open at most every 2 s. In between, it refuses the write lease
 without a message. Doing this at the leader also helps hosts of 0.4.
 
+### Slow hosts
+
+A read lease protects itself: it expires. A page does not, so a change must wait for a host that is slow but running
+([late-watched-reads](bugs/page-cache/late-watched-reads.md)). A renewal names the first revocation that its holder is still handling, and extends the wait for
+it. That works at both levels, because a gateway renews whenever its hosts do. It counts on arrival, so a slow quorum does not make a host look silent.
+
+| Question | Options | Choice |
+|---|---|---|
+| How long? | Without a limit; 5 s | 5 s, and once per stuck refresh. A caller that never runs again can hold a refresh, and a client's attempt lasts 10 s. |
+| Can two hosts wait for each other? | | Yes: a short read holds its page until this host's truncation returns, and a refresh recalls a write lease whose flush waits for that refresh. These keep the 0.5 s. |
+| The search for preempted splices | Always wait; a budget | A budget. A search takes up to 140 ms, so one `sendfile` loop would limit a log to 7 appends per second. Holding page reads meanwhile would leave only the size late, but the drop waits for those reads. |
+| Wait less for a silent host, to stall writers less? | | No. It is the same timeout after which a starved host's pages are stale. |
+
+### Idle hosts and late renewals
+
+After 5 s without a cached answer or a revocation, a host's interval grows from 0.2 to 0.5 s. The grantor adds the growth that it observes to its timeout, so
+an idle host may be as late as an active one, and no message changes. The price is a wait of up to 1.1 s instead of 0.8 s for an idle host that has stopped.
+
+That leaves 0.14 s for a late renewal, so an expiry had to become cheap first. It used to cost a query for each of 256 open files, and four for each notice.
+But a watch that is still held brings its notices whether or not the leases have expired. So a refresh now uses it, and for 2 s a sweep queries one file.
+
 ### Constants
 
 | Constant | Was | Is |
@@ -108,7 +129,5 @@ The first four rows compare two builds on the same machine within minutes. The o
   A reader's kernel answers `copy_file_range` and asynchronous reads from its own size, so none can be left out. An overwrite within the size
   could skip hosts without cached pages, if a host upgraded its watch before its first page read; that is not built. Giving up on a silent host
   before its leases expire is unsafe: after its pause it would take a lock and trust its watch.
-- **An idle host still sends 5.9 requests per second.** Renewing every 0.4 s instead of 0.2 s would make that 3.5, but leaves 0.24 s instead of
-  0.44 s for a late renewal. Each lapse costs a query for each of up to 256 watched files, which was 9,760 per second for 10 s with 160 starved hosts. Those
-  queries are needless when the renewal succeeds after all, and should go first.
+- **An idle host with open files sends 2.9 requests per second.** It must renew more often than every 0.64 s, or it would notice a silent gateway later.
 - A file that is closed and never changes keeps its watch until an eviction, as it keeps its leases.

@@ -163,7 +163,7 @@ Task<> Attachment::AwaitWatchers(AwaitWatchersRequest request, std::vector<Resul
                                  DeferredResults futures) {
   const TimePoint start_time = context_.runtime.Now();
   const TimePoint expiry_time = start_time + kLeaseDuration;
-  if (!(co_await context_.cluster.GetGroupClient(group_).Call(request, kLeaseDuration)).ok()) {
+  if (!(co_await context_.cluster.GetGroupClient(group_).Call(request, kMaxAcknowledgementDelay)).ok()) {
     co_await context_.runtime.Sleep(std::max(expiry_time - context_.runtime.Now(), Duration::zero()));
   }
   watcher_waits_.RecordSince(start_time, futures.size());

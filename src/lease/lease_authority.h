@@ -56,6 +56,7 @@ class LeaseAuthority {
   WatchTable& watches() { return watches_; }
   RevocationRounds& rounds() { return grantor_.rounds(); }
   void HandleReturn(const LeaseReturn& lease_return) { grantor_.HandleReturn(lease_return); }
+  void RecordRenewal(const LeaseSync& sync) { grantor_.RecordRenewal(sync); }
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(std::move(sync)); }
 
   // Before a leadership transfer: starts to revoke every lease, and grants none for a while. Returns true once all

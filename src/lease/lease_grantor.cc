@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lease/renewal_intervals.h"
+
 namespace rowan {
 namespace {
 
@@ -220,6 +222,21 @@ void LeaseGrantor::EndSlots(Holder& holder, uint64_t first_number, uint64_t last
   }
 }
 
+void LeaseGrantor::RecordRenewal(const LeaseSync& sync) {
+  const auto found = holders_.find(sync.holder);
+  if (found == holders_.end()) return;
+  Holder& holder = found->second;
+  const TimePoint now = runtime_.Now();
+  const Duration interval = now - std::exchange(holder.renewal_time, now).value_or(now);
+  holder.expiry_time =
+      now + kLeaseDuration - kRenewalInterval + std::clamp(interval, kRenewalInterval, kIdleRenewalInterval);
+  if (sync.first_running_number == 0) return;
+  for (auto slot = holder.slots.lower_bound(sync.first_running_number);
+       slot != holder.slots.end() && slot->first <= sync.received_count; ++slot) {
+    rounds_.ExtendSlot(slot->second, holder.expiry_time);
+  }
+}
+
 Result<LeaseUpdate> LeaseGrantor::Renew(const LeaseSync& sync) {
   const TimePoint now = runtime_.Now();
   if (now >= next_sweep_time_) {
@@ -235,7 +252,7 @@ Result<LeaseUpdate> LeaseGrantor::Renew(const LeaseSync& sync) {
   }
   const LeaseHolderId id = is_known ? sync.holder : LeaseHolderId(runtime_.GetRandom() | 1);
   Holder& holder = holders_.try_emplace(id, id).first->second;
-  holder.expiry_time = now + kLeaseDuration;
+  holder.expiry_time = std::max(holder.expiry_time, now + kLeaseDuration);
   if (is_known) holder.return_count = std::max(holder.return_count, sync.lost_return_count);
   // Their acknowledgements may have been lost.
   while (!holder.slots.empty()) {

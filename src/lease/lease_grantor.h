@@ -52,6 +52,9 @@ class LeaseGrantor {
   // Ends their watches. Call it only when no holder can be using any key.
   void RemoveAllHolders();
 
+  // Call it when a kRenew arrives. It grants nothing: it only keeps changes waiting for a holder that is running, also
+  // while the proof for HandleSync is slow.
+  void RecordRenewal(const LeaseSync& sync);
   // The caller has proven, since a kRenew arrived, that it may still grant.
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);
 
@@ -62,7 +65,8 @@ class LeaseGrantor {
   };
   struct Holder {
     LeaseHolderId id;
-    TimePoint expiry_time;
+    TimePoint expiry_time;  // No earlier than the holder's own.
+    std::optional<TimePoint> renewal_time;
     absl::btree_map<LeaseKey, uint32_t> keys;  // With the index in KeyState::leases.
     uint64_t revocation_count = 0;
     uint64_t return_count = 0;

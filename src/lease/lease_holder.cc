@@ -101,9 +101,9 @@ uint64_t LeaseHolder::ExpireReturns() {
 }
 
 Task<Status> LeaseHolder::Renew() {
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const LeaseUpdate update,
-      co_await sender_({LeaseSyncKind::kRenew, id_, revocations_.received_count, ExpireReturns()}, kLeaseDuration));
+  LeaseSync sync{LeaseSyncKind::kRenew, id_, revocations_.received_count, ExpireReturns()};
+  if (!revocations_.running_numbers.empty()) sync.first_running_number = *revocations_.running_numbers.begin();
+  ROWAN_CO_ASSIGN_OR_RETURN(const LeaseUpdate update, co_await sender_(std::move(sync), kLeaseDuration));
   if (update.holder != id_) Reset(update.holder);
   revocations_.accepts_acknowledging_polls = update.accepts_acknowledging_polls;
   ApplyUpdate(update);

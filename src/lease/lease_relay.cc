@@ -39,7 +39,10 @@ void LeaseRelay::HandleReturn(const LeaseReturn& lease_return) {
 
 Task<Result<LeaseUpdate>> LeaseRelay::HandleSync(LeaseSync sync) {
   if (sync.kind == LeaseSyncKind::kRenew) {
-    if (!is_closed_) ROWAN_CO_RETURN_IF_ERROR(co_await renewals_.Submit({}));
+    if (!is_closed_) {
+      grantor_.RecordRenewal(sync);
+      ROWAN_CO_RETURN_IF_ERROR(co_await renewals_.Submit({}));
+    }
     if (is_closed_) co_return MakeError(ErrorCode::kUnavailable, "lease relay is closed");
   }
   co_return co_await grantor_.HandleSync(sync);

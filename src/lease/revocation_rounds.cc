@@ -9,13 +9,18 @@ bool RevocationRounds::Round::IsComplete(TimePoint now) const {
 }
 
 RevocationRounds::SharedRound RevocationRounds::StartRound(LeaseKey key, LeaseKey scope, bool is_notice) {
-  return std::make_shared<Round>(key, scope, is_notice, next_number_++);
+  return std::make_shared<Round>(key, scope, is_notice, next_number_++, runtime_.Now() + kMaxAcknowledgementDelay);
 }
 
 RevocationRounds::Slot RevocationRounds::AddSlot(const SharedRound& round, TimePoint deadline) {
   if (round->open_slot_count++ == 0) rounds_.emplace(std::pair(round->key, round->number), round);
   round->deadlines.push_back(deadline);
   return {round, round->deadlines.size() - 1};
+}
+
+void RevocationRounds::ExtendSlot(const Slot& slot, TimePoint deadline) {
+  TimePoint& current = slot.round->deadlines[slot.index];
+  if (current > runtime_.Now()) current = std::max(current, std::min(deadline, slot.round->max_deadline));
 }
 
 void RevocationRounds::EndSlot(const Slot& slot) {

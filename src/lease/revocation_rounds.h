@@ -2,6 +2,7 @@
 //
 // A *round* is one key's revocation or notice, with one slot for each holder. A slot ends when its holder acknowledges,
 // or at the expiry time that the holder had when the round began: every later renewal delivers the round first.
+// A holder that is slow but running postpones that deadline, because its kernel's pages have no expiry time.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -31,6 +32,7 @@ class RevocationRounds {
     LeaseKey scope;
     bool is_notice = false;
     uint64_t number = 0;
+    TimePoint max_deadline;
     size_t open_slot_count = 0;
     bool has_expired_slot = false;
     absl::InlinedVector<TimePoint, 1> deadlines;  // By slot. TimePoint::min() once it is acknowledged.
@@ -51,6 +53,8 @@ class RevocationRounds {
   // Call EndSlot exactly once for the result, also if `deadline` has passed.
   Slot AddSlot(const SharedRound& round, TimePoint deadline);
   void EndSlot(const Slot& slot);
+  // Has no effect on a slot whose deadline has passed, or beyond kMaxAcknowledgementDelay after the round's start.
+  void ExtendSlot(const Slot& slot, TimePoint deadline);
 
   // Whether a revocation of `key` is incomplete. kAllLeaseKeys matches every key, as an argument and in a round.
   bool IsRevoking(LeaseKey key) const { return !ListRounds({&key, 1}, {.begin = UINT64_MAX}).empty(); }
@@ -58,7 +62,7 @@ class RevocationRounds {
   // earlier notice does not count, because its holders have been sent the change's own.
   std::vector<SharedRound> ListRounds(std::span<const LeaseKey> keys, RoundRange range = {}) const;
   std::vector<SharedRound> ListRoundsOfScope(LeaseKey scope) const;
-  // It takes at most kLeaseDuration.
+  // It takes until the leases of silent holders expire, and at most kMaxAcknowledgementDelay.
   Task<> WaitForRounds(std::vector<SharedRound> rounds);
 
  private:

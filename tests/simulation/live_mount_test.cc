@@ -1,4 +1,5 @@
 // A live mount's answers to the kernel's request sequences (I19), for each kind of caller.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "fuse/page_cache/page_cache.h"
@@ -182,6 +183,21 @@ TEST_P(InspectableCallerTest, ShortReadWaitsForATruncationWhoseThreadOnlySeemsTo
   ASSERT_EQ(kernel_->GetCachedSize(file.node), 8192);
   EXPECT_EQ(*Run(kernel_->ReadPages(*thread_, file, {0, 8192})), "");
   EXPECT_EQ(kernel_->GetCachedSize(file.node), 0);
+}
+
+// Expected failure, cpu-time-inference: the kernel's size cannot show whether the reply to a write is still to come.
+TEST_P(InspectableCallerTest, WriterThatOnlySeemsToHaveRunExposesNoPadding) {
+  const InodeId inode = CreateFile("file");
+  const SimulatedKernel::File file = *Run(kernel_->Open(*thread_, "file", O_RDWR));
+  ASSERT_THAT(Run(kernel_->ReadPages(*thread_, file, {0, 4096})), IsOk());
+  SimulatedThread& writer = kernel_->inspector().AddThread({8, /*is_inspectable=*/true, {.capabilities = UINT64_MAX}});
+  const auto write = Start(kernel_->Write(writer, file, 0, std::string(4096, 'x'), 4096, /*stall=*/1s));
+  cluster_->RunFor(500ms);
+  MutateOnOtherHost(SetAttributes{.inode = inode, .size = 100});
+  const Result<std::string> page = Run(kernel_->ReadPages(*thread_, file, {0, 4096}));
+  ASSERT_THAT(Run(write.Get()), IsOk());
+  const bool exposes_padding = page.ok() && kernel_->HasPages(file.node) && kernel_->GetCachedSize(file.node) > 100;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exposes_padding), "exposes_padding");
 }
 
 // Such a writer raises the kernel's size when it gets the page.

@@ -73,13 +73,14 @@ void SimulatedKernel::InvalidateAttributes(uint64_t node) {
   if (inodes_.contains(node)) inodes_[node].version = ++attribute_version_;
 }
 
-Task<> SimulatedKernel::InvalidateContent(uint64_t node, ByteRange /*range*/) {
-  co_await PreemptThread();
+Task<> SimulatedKernel::InvalidateContent(uint64_t node, ByteRange range) {
+  co_await DelayNotification();
+  if (range.offset == 0 && range.length == 0) nodes_with_pages_.erase(node);
   InvalidateAttributes(node);
 }
 
 Task<> SimulatedKernel::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
-  if (may_have_pages) co_await PreemptThread();
+  if (may_have_pages) co_await DelayNotification();
   if (inodes_.contains(node)) inodes_[node].attributes.size = std::max(GetCachedSize(node), size);
   InvalidateAttributes(node);
 }
@@ -157,7 +158,9 @@ Task<Status> SimulatedKernel::CheckReadAccess(Thread& thread, std::string name) 
 auto SimulatedKernel::SendOpen(Thread& thread, uint64_t node, uint32_t flags) -> Task<Result<File>> {
   ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply,
                             co_await SendRequest(thread, FUSE_OPEN, node, EncodeStruct(fuse_open_in{flags})));
-  co_return File{node, DecodeTrailingStruct<fuse_open_out>(reply).fh, flags};
+  const auto opened = DecodeTrailingStruct<fuse_open_out>(reply);
+  if ((opened.open_flags & FOPEN_KEEP_CACHE) == 0) nodes_with_pages_.erase(node);
+  co_return File{node, opened.fh, flags};
 }
 
 auto SimulatedKernel::Open(Thread& thread, std::string name, uint32_t flags) -> Task<Result<File>> {
@@ -216,7 +219,8 @@ Task<Status> SimulatedKernel::Rename(Thread& thread, std::string source, std::st
   co_return co_await TryRename(thread, std::move(source), std::move(target));
 }
 
-Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes) {
+Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes,
+                                    Duration stall) {
   if ((file.flags & O_APPEND) != 0) offset = GetCachedSize(file.node);
   thread.call = {.kind = CallKind::kWrite, .is_vectored = true, .count = data.size() / buffer_bytes, .offset = offset};
   for (thread.later_bytes = std::move(data); !thread.later_bytes.empty();) {
@@ -226,6 +230,7 @@ Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, 
     ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(thread, FUSE_WRITE, file.node, EncodeStruct(write) + part));
     offset += part.size();
   }
+  if (stall > Duration::zero()) co_await runtime_.Sleep(stall);
   co_await RaiseCachedSize(file.node, offset, /*may_have_pages=*/false);
   co_return Status{};
 }
@@ -242,6 +247,7 @@ Task<Status> SimulatedKernel::Truncate(Thread& thread, File file, uint64_t size,
 
 Task<Result<std::string>> SimulatedKernel::ReadPages(Thread& thread, File file, ByteRange range, CallKind call) {
   thread.call = {call};
+  nodes_with_pages_.insert(file.node);
   const std::string read = EncodeStruct(fuse_read_in{file.handle, range.offset, static_cast<uint32_t>(range.length)});
   const Result<std::string> reply = co_await SendRequest(thread, FUSE_READ, file.node, read);
   if (reply.code() != ErrorCode::kInterrupted) co_return reply;

@@ -1,11 +1,14 @@
 // The FUSE messages that Linux sends for calls on names in the root directory of a live mount, and what it keeps of the
-// replies. It drives the production handlers, from libfuse's decoding on. It caches no pages.
+// replies. It drives the production handlers, from libfuse's decoding on. Of pages, it records only
+// whether a file has any.
 //
 // As in Linux, a thread may be preempted before each request and after each reply, permissions are checked against the
 // kernel's own copy, and a reply is discarded if that copy has been touched since the request.
 #pragma once
 
 #include <linux/fuse.h>
+
+#include <set>
 
 #include "fuse/live/routing_file_system.h"
 #include "simulation/simulated_callers.h"
@@ -40,14 +43,18 @@ class SimulatedKernel final : public FuseConnection {
   // A blocking `flock`. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
   Task<Status> SetFlock(Thread& thread, File file, int type);
   Task<Status> Rename(Thread& thread, std::string source, std::string target);
-  // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each.
-  Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes);
+  // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each. `stall` is as in Truncate.
+  Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes,
+                     Duration stall = {});
   // An ftruncate whose thread stalls for `stall` before it applies the reply, while its CPU time advances.
   Task<Status> Truncate(Thread& thread, File file, uint64_t size, Duration stall);
   // A page fault has no `call`. The kernel ignores a short reply, as it does beside another call on the file.
   Task<Result<std::string>> ReadPages(Thread& thread, File file, ByteRange range, CallKind call = CallKind::kSplice);
 
   uint64_t GetCachedSize(uint64_t node) const { return inodes_.at(node).attributes.size; }
+  bool HasPages(uint64_t node) const { return nodes_with_pages_.contains(node); }
+  // For the notifications that a worker thread sends, as on a host that lacks CPU time.
+  void SetNotificationDelay(Duration delay) { notification_delay_ = delay; }
   size_t discarded_reply_count() const { return discarded_reply_count_; }
   Runtime& runtime() const override { return runtime_; }
   SimulatedCallers& inspector() override { return callers_; }
@@ -73,6 +80,7 @@ class SimulatedKernel final : public FuseConnection {
   bool IsRefreshThread(pid_t thread_id) const override { return thread_id == kRefreshThreadId; }
 
   Task<> PreemptThread() { co_await runtime_.Sleep(runtime_.GetRandomDuration(3ms)); }
+  Task<> DelayNotification() { co_await runtime_.Sleep(notification_delay_ + runtime_.GetRandomDuration(3ms)); }
   Task<Result<std::string>> SendRequest(Thread& thread, uint32_t opcode, uint64_t node, std::string arguments);
   // For LOOKUP and GETATTR, whose replies end with the attributes.
   Task<Result<fuse_attr>> FetchAttributes(Thread& thread, uint32_t opcode, uint64_t node, std::string arguments);
@@ -91,6 +99,8 @@ class SimulatedKernel final : public FuseConnection {
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Inode> inodes_;
   std::map<std::string, uint64_t> entries_;
+  std::set<uint64_t> nodes_with_pages_;
+  Duration notification_delay_{};
   uint64_t attribute_version_ = 0;
   size_t discarded_reply_count_ = 0;
   std::optional<RoutingFileSystem> file_system_;

@@ -1,4 +1,5 @@
-// What the watches of open files cost in messages, and whom a silent host delays.
+// What the watches of open files cost in messages, and whom a silent or slow host delays.
+#include "lease/renewal_intervals.h"
 #include "simulation/mount_scenario.h"
 
 namespace rowan {
@@ -202,6 +203,126 @@ TEST_F(WatchTest, QuotaChangeAndDeletionOfAnotherVolumeRevokeNothing) {
   EXPECT_EQ(cluster_->GetMetric("lease_revocations_total"), revocation_count);
   EXPECT_EQ(CountRequests("Query"), query_count);
 }
+
+TEST_F(WatchTest, IdleWatcherRenewsLessOftenAndMayBeAsLateAsAnActiveOne) {
+  constexpr Duration kInterval = 20s;
+  const InodeId file = CreateFile("log");
+  Mount& watcher = AddMount("gateway-1");
+  OpenFile(watcher, "log", O_RDWR);
+  cluster_->RunFor(2min);
+  const uint64_t sync_count = CountRequests("SyncClientLeases");
+  const uint64_t query_count = CountRequests("Query");
+  cluster_->RunFor(kInterval);
+  EXPECT_LE(CountRequests("SyncClientLeases") - sync_count, kInterval / kIdleRenewalInterval + kInterval / 2s + 2);
+  EXPECT_EQ(CountRequests("Query"), query_count);
+
+  // The pauses begin at different times after a renewal.
+  for (int index = 0; index < 10; ++index) {
+    cluster_->RunFor(kInterval + index * kIdleRenewalInterval / 10);
+    watcher.client.host().Pause(/*freezes_clock=*/false);
+    EXPECT_GT(Run(MeasureWrite(*writer_, file)), kLeaseDuration - kRenewalInterval) << "pause " << index;
+    EXPECT_LT(Run(MeasureWrite(*writer_, file)), kLeaseDuration / 8) << "it waited for the paused host again";
+    watcher.client.host().Resume();
+  }
+}
+
+TEST_F(WatchTest, LateRenewalCostsNoQueryPerOpenFile) {
+  constexpr size_t kFileCount = 100;
+  constexpr size_t kPauseCount = 10;
+  Mount& mount = AddMount("gateway-1");
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_THAT(Run(writer_->CreateFile(std::to_string(index))), IsOk());
+    OpenFile(mount, std::to_string(index), O_RDWR);
+  }
+  cluster_->RunFor(2s);
+  const uint64_t query_count = CountRequests("Query");
+  for (size_t count = 0; count < kPauseCount; ++count) {
+    mount.client.host().Pause(/*freezes_clock=*/false);
+    cluster_->RunFor(kLeaseDuration);
+    mount.client.host().Resume();
+    cluster_->RunFor(1s);
+  }
+  EXPECT_LE(CountRequests("Query") - query_count, 2 * kPauseCount);
+}
+
+class SlowKernelTest : public WatchTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // A handle with O_RDONLY starts under a lease, and one with O_RDWR under a watch.
+  void SetUp() override {
+    WatchTest::SetUp();
+    inode_ = CreateFile("scene");
+    mount_ = &AddMount("gateway-1");
+    cluster_->RunFor(1s);
+    file_ = OpenFile(*mount_, "scene", GetParam());
+    cluster_->RunFor(1s);
+  }
+
+  void CacheFirstPage() { ASSERT_THAT(Run(mount_->kernel.ReadPages(mount_->thread, file_, {0, 4096})), IsOk()); }
+  bool HasPages() const { return mount_->kernel.HasPages(file_.node); }
+
+  InodeId inode_;
+  Mount* mount_ = nullptr;
+  SimulatedKernel::File file_;
+};
+
+TEST_P(SlowKernelTest, EachWriteReturnsAfterThePagesAreDropped) {
+  mount_->kernel.SetNotificationDelay(3 * kLeaseDuration);
+  for (size_t index = 0; index < 8; ++index) {
+    CacheFirstPage();
+    Run(MeasureWrite(*writer_, inode_));
+    ASSERT_FALSE(HasPages()) << "write " << index;
+  }
+}
+
+TEST_P(SlowKernelTest, RevertEndsAfterThePagesAreDropped) {
+  ASSERT_THAT(Run(cluster_->CallVolume(CreateSnapshotRequest{volume_.group, volume_.id, "old"})), IsOk());
+  Run(MeasureWrite(*writer_, inode_));
+  CacheFirstPage();
+  mount_->kernel.SetNotificationDelay(3 * kLeaseDuration);
+  ASSERT_THAT(Run(cluster_->CallVolume(RevertVolumeRequest{volume_.group, volume_.id, "old", "before"})), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil(
+      [&] { return !Run(cluster_->CallVolume(GetBackupStatusRequest{volume_.group, volume_.id}))->is_reverting; }));
+  EXPECT_FALSE(HasPages());
+}
+
+TEST_P(SlowKernelTest, StuckKernelDelaysWritersOnce) {
+  CacheFirstPage();
+  mount_->kernel.SetNotificationDelay(1min);
+  const Duration first_delay = Run(MeasureWrite(*writer_, inode_));
+  EXPECT_NEAR(ConvertToSeconds(first_delay), ConvertToSeconds(kMaxAcknowledgementDelay), 0.2);
+  EXPECT_LT(Run(MeasureWrite(*writer_, inode_)), kLeaseDuration / 8);
+}
+
+TEST_P(SlowKernelTest, HostThatStopsDuringAnUpdateDelaysTheWriterForOneLease) {
+  CacheFirstPage();
+  mount_->kernel.SetNotificationDelay(1min);
+  const Future<Duration> delay = Start(MeasureWrite(*writer_, inode_));
+  cluster_->RunFor(1s);
+  mount_->client.host().Pause(/*freezes_clock=*/false);
+  EXPECT_LT(Run(delay.Get()), 1s + kLeaseDuration + 100ms);
+  mount_->client.host().Resume();
+}
+
+// The close acknowledges the overwrite, whose refresh has not begun. The growth keeps the mount's record of the pages.
+TEST_P(SlowKernelTest, OpenDropsThePagesThatAnEarlierHandleHasLeftOutdated) {
+  constexpr Duration kDelay = 200ms;
+  GrowFile(inode_);
+  CacheFirstPage();
+  mount_->kernel.SetNotificationDelay(kDelay);
+  const auto growth = Start(writer_->WritePattern(inode_, {size_, 8}, 1));
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !HasPages(); }, 1s, 1ms));
+  CacheFirstPage();
+  const Future<Duration> overwrite = Start(MeasureWrite(*writer_, inode_));
+  cluster_->RunFor(kDelay / 4);
+  ASSERT_THAT(Run(mount_->kernel.Close(mount_->thread, file_)), IsOk());
+  Run(overwrite.Get());
+  ASSERT_LT(mount_->kernel.GetCachedSize(file_.node), size_ + 8) << "the growth has ended before the open";
+  ASSERT_THAT(Run(mount_->kernel.OpenUnchecked(mount_->thread, file_.node, GetParam())), IsOk());
+  EXPECT_FALSE(HasPages());
+  EXPECT_THAT(Run(growth.Get()), IsOk());
+}
+
+INSTANTIATE_TEST_SUITE_P(AccessModes, SlowKernelTest, testing::Values(O_RDONLY, O_RDWR));
 
 enum class Event : uint8_t { kLeaderFailure, kLeaderStop, kGatewayFailure, kHostPause };
 

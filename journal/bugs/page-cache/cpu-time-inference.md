@@ -6,4 +6,7 @@ which proves only a truncation. These still rest on the inference, and on a read
 - The replies to a write, LINK or SETATTR, which can raise the size over a padded page after another host's truncation.
 - The wait for preempted splices before a growth.
 
-Neither has been observed, and there is no test. `/proc` has no other sign of progress for a thread that neither sleeps nor sends a request.
+Neither has been observed on a real kernel. `/proc` has no other sign of progress for a thread that neither sleeps nor sends a request, and the
+kernel's size does not show whether a write's reply is still to come if the file had that size before.
+
+The expected failure `WriterThatOnlySeemsToHaveRunExposesNoPadding` shows the first case in the simulator.

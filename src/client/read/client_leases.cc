@@ -1,9 +1,14 @@
 #include "client/read/client_leases.h"
 
+#include "lease/renewal_intervals.h"
+
 namespace rowan {
 namespace {
 
-constexpr Duration kRenewalInterval = kLeaseDuration / 4;
+// After this long without a cached answer or a revocation, the interval grows to kIdleRenewalInterval. It grows slowly,
+// because the grantor's timeout follows the previous interval.
+constexpr Duration kActiveDuration = 5s;
+constexpr int kIdleTimePerIntervalGrowth = 10;
 constexpr Duration kMaxRenewalInterval = 5s;
 constexpr Duration kIdleTimeout = 60s;
 constexpr size_t kMaxReturnedKeyCount = 64;  // A gateway refuses a mutation with more.
@@ -32,6 +37,7 @@ void ClientLeases::SetExternalCache(ExternalCache* cache) {
 }
 
 Task<> ClientLeases::HandleRevocations(std::span<const LeaseRevocation> revocations) {
+  was_used_ = true;
   std::vector<LeaseKey> keys;
   std::vector<LeaseRevocation> notices;
   for (const LeaseRevocation& revocation : revocations) {
@@ -99,19 +105,25 @@ Task<Result<LeaseUpdate>> ClientLeases::Send(LeaseSync sync, Duration timeout) {
 }
 
 // Renewals do not wait for admission. At an overloaded server, those that save no request must not crowd out the work.
-Duration ClientLeases::GetRenewalInterval() const {
-  if (has_answered_ || external_cache_ != nullptr) return kRenewalInterval;
-  return std::clamp(8 * pool_.rpc_client().GetQueueingDelay(pool_.current_address()), kRenewalInterval,
+Duration ClientLeases::GetRenewalInterval(Duration idle_duration) const {
+  // A grantor of release 0.4 would give up on an idle host too early.
+  const bool may_idle = volume_ && pool_.feature_version() >= kFeatureVersion5;
+  const Duration growth = may_idle ? (idle_duration - kActiveDuration) / kIdleTimePerIntervalGrowth : Duration::zero();
+  const Duration min_interval = std::clamp(kRenewalInterval + growth, kRenewalInterval, kIdleRenewalInterval);
+  if (has_answered_ || external_cache_ != nullptr) return min_interval;
+  return std::clamp(8 * pool_.rpc_client().GetQueueingDelay(pool_.current_address()), min_interval,
                     kMaxRenewalInterval);
 }
 
 Task<> ClientLeases::RunRenewals() {
   Runtime& runtime = pool_.runtime();
   has_answered_ = false;
-  for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
+  TimePoint use_time = runtime.Now();
+  for (TimePoint need_time = use_time; runtime.Now() - need_time < kIdleTimeout;) {
     const TimePoint send_time = runtime.Now();
     const LeaseExpiry renewal = LeaseExpiry::ReadClocks(pool_);
-    if (std::exchange(was_used_, false)) use_time = send_time;
+    if (std::exchange(was_used_, false)) need_time = use_time = send_time;
+    if (std::exchange(is_needed_, false)) need_time = send_time;
     const Address previous_address = grantor_address_;
     const LeaseHolderId previous_id = holder_.id();
     const bool is_renewed = (co_await holder_.Renew()).ok();
@@ -124,7 +136,8 @@ Task<> ClientLeases::RunRenewals() {
       co_await DropFromExternalCache({kAllLeaseKeys});
       pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
     }
-    co_await runtime.Sleep(std::max(send_time + GetRenewalInterval() - runtime.Now(), Duration::zero()));
+    co_await runtime.Sleep(
+        std::max(send_time + GetRenewalInterval(send_time - use_time) - runtime.Now(), Duration::zero()));
   }
   expiry_ = {};
   co_await holder_.Close();

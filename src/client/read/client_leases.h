@@ -39,6 +39,9 @@ class ClientLeases {
   // True if what was cached under `ticket` is a fresh answer for the read that began with `claim` (I5).
   bool CanAnswer(LeaseClaim claim, const LeaseTicket& ticket);
 
+  // For leases that are needed only for their revocations.
+  void KeepRenewing() { is_needed_ = true; }
+
   bool Holds(LeaseKey key) const { return holder_.Holds(key); }
   bool Holds(const LeaseTicket& ticket) const { return holder_.Holds(ticket); }
   // Gives `keys` up, for a mutation that changes them.
@@ -49,7 +52,7 @@ class ClientLeases {
 
  private:
   Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
-  Duration GetRenewalInterval() const;
+  Duration GetRenewalInterval(Duration idle_duration) const;
   Task<> RunRenewals();
   Task<> HandleRevocations(std::span<const LeaseRevocation> revocations);
   Task<> DropFromExternalCache(std::vector<LeaseKey> keys);
@@ -62,7 +65,9 @@ class ClientLeases {
   // Only the shard can tell that the floor belongs to a history that a restore has discarded (I7). So the leases of a
   // new grantor are not claimed until it has answered a read.
   bool is_floor_unconfirmed_ = false;
+  // Since the last renewal.
   bool was_used_ = false;
+  bool is_needed_ = false;
   // Whether a read has been answered from the cache since the renewals began.
   bool has_answered_ = false;
   ExternalCache* external_cache_ = nullptr;

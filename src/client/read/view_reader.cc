@@ -172,6 +172,16 @@ std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& qu
   return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.expiry().time};
 }
 
+std::optional<LeasedAttributes> ViewReader::FindHeldAttributes(const Query& query) {
+  const AnswerCache::Entry* entry = IsBlocked() ? nullptr : leased_->answers.Find(view_.volume, query);
+  const Attributes* attributes = entry && leased_->leases.Holds(entry->ticket) ? GetAttributes(entry->answer) : nullptr;
+  if (attributes == nullptr) return std::nullopt;
+  leased_->leases.KeepRenewing();
+  return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.expiry().time};
+}
+
+bool ViewReader::HasUnexpiredLeases() const { return leased_->leases.BeginRead().is_unexpired; }
+
 void ViewReader::SetExternalCache(ExternalCache* cache) { leased_->leases.SetExternalCache(cache); }
 
 void ViewReader::ApplyNotice(const WatchInodeQuery& watch, const WatchNotice& notice) {
@@ -383,6 +393,7 @@ std::optional<Recall> ViewReader::FindRecall(const Query& query, const Result<An
 
 Task<Result<RecallState>> ViewReader::RecallLease(LeaseKind kind, InodeId inode) {
   const RecallRequest request{view_.volume, kind, inode, floor_};
+  const absl::Cleanup finish = [this, position = recalled_inodes_.insert(inode)] { recalled_inodes_.erase(position); };
   for (ServerPool::Attempts attempts(pool_);;) {
     Result<RecallState> state = co_await attempts.Call(request);
     if (state.ok() && *state != RecallState::kPending) co_return state;

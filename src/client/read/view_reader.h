@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <set>
 
 #include "client/direct/direct_reader.h"
 #include "client/read/client_leases.h"
@@ -62,6 +63,10 @@ class ViewReader {
 
   // The answer to a lookup or GetAttributesQuery of a live volume, if it is cached and fresh.
   std::optional<LeasedAttributes> FindLeasedAttributes(const Query& query);
+  // The same, but the leases may have expired, so a revocation may be on its way. It keeps the renewals running, at the
+  // rate of an idle host.
+  std::optional<LeasedAttributes> FindHeldAttributes(const Query& query);
+  bool HasUnexpiredLeases() const;
   // For a cache of those answers.
   void SetExternalCache(ExternalCache* cache);
   // Makes the attributes of `notice` the cached answer of `watch`. If they may be older than what this host has seen,
@@ -92,6 +97,8 @@ class ViewReader {
   // Waits until the lease that `inode` has now has ended, or until the holder of a lock delegation is found silent.
   // `inode` is as in RecallRequest.
   Task<Result<RecallState>> RecallLease(LeaseKind kind, InodeId inode);
+  // Whether a read of `inode` may be waiting for a mutation to return: this host's own, or a recalled holder's.
+  bool MayWaitForMutation(InodeId inode) const { return IsBlocked() || recalled_inodes_.contains(inode); }
   // Waits in the leader's queue until `query` would find no conflict. It tries only the current gateway.
   Task<Status> WaitForLockTurn(TestLockQuery query);
 
@@ -153,6 +160,7 @@ class ViewReader {
   WaitQueue floor_raised_;
   ReadBarrier* barrier_ = nullptr;
   ReadOverlay* overlay_ = nullptr;
+  std::multiset<InodeId> recalled_inodes_;  // One for each RecallLease in progress.
   bool requests_writer_leases_ = false;
   bool spreads_all_reads_ = false;
   DirectReader direct_reader_{pool_};

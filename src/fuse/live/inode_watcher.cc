@@ -3,26 +3,26 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
+#include "base/log.h"
 #include "lease/lease_keys.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kSweepInterval = 400ms;
-// Acknowledgements are ordered, so a slow refresh must not hold back the others for long.
-constexpr Duration kRefreshTimeout = 500ms;
-// One reader must not throttle a continuous writer, and with it the writer's batch of commits. So a wait beyond
-// kFreeRefreshDuration draws on its inode's budget, which regains a twentieth of the time that passes.
-constexpr Duration kFreeRefreshDuration = 10ms;
-constexpr Duration kDelayBudget = 4s;
-constexpr int kBudgetRefillFactor = 20;
-constexpr size_t kMaxDelayedInodeCount = 4096;
+constexpr Duration kLateRenewalTimeout = 2s;
+// For a refresh that may itself be waiting for the change that waits for it, and after the loss of all covers, for
+// which renewals and leadership transfers wait.
+constexpr Duration kShortRefreshTimeout = 500ms;
+// Of the checks what a refresh is waiting for.
+constexpr Duration kRefreshPollInterval = 2ms;
+constexpr Duration kWarningInterval = 1s;
 constexpr size_t kMaxRefreshCount = 256;
 constexpr Duration kMinRetryDelay = 1ms;
 // A grant is refused if it has crossed a revocation, and also until the first renewal of this host's leases.
 constexpr Duration kMaxRefreshRetryDelay = 4ms;
-constexpr Duration kMaxOpenRetryDelay = 128ms;
-constexpr Duration kOpenRetryPause = 5s;
+constexpr Duration kMaxPersistentRetryDelay = 128ms;
+constexpr Duration kPersistentRetryPause = 5s;
 // Up to this many uncovered inodes are all polled, without a recovery.
 constexpr size_t kMaxPolledInodeCount = 32;
 // For this long, a recovery tries one inode at growing delays. Then it polls kMaxPolledInodeCount in each sweep.
@@ -67,13 +67,14 @@ void InodeWatcher::OpenInode::RecordAttributes(const Attributes& attributes) {
   if (attributes.content_version > newest_attributes.content_version) newest_attributes = attributes;
 }
 
-InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel)
+InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_leases, KernelUpdater update_kernel,
+                           const PageCache& page_cache)
     : runtime_(runtime),
       client_(client),
       uses_leases_(uses_leases),
       update_kernel_(std::move(update_kernel)),
+      page_cache_(page_cache),
       session_(client.session()),
-      budget_reset_times_(kMaxDelayedInodeCount),
       refresh_slots_(kMaxRefreshCount) {}
 
 void InodeWatcher::Start() {
@@ -96,30 +97,46 @@ WatchInodeQuery InodeWatcher::MakeWatchQuery(InodeId inode, bool includes_conten
   return {inode, session_, includes_content, /*is_shared=*/true};
 }
 
-bool InodeWatcher::HoldsWatch(InodeId inode, bool includes_content) {
-  return client_.reader().FindLeasedAttributes(MakeWatchQuery(inode, includes_content)).has_value();
+std::optional<Attributes> InodeWatcher::FindAttributes(const Query& query, Validity validity) {
+  ViewReader& reader = client_.reader();
+  const auto found =
+      validity == Validity::kHeld ? reader.FindHeldAttributes(query) : reader.FindLeasedAttributes(query);
+  return found ? std::optional(found->attributes) : std::nullopt;
 }
 
-std::optional<Attributes> InodeWatcher::FindCover(InodeId inode, Usage usage) {
-  ViewReader& reader = client_.reader();
-  std::optional<LeasedAttributes> cover = reader.FindLeasedAttributes(MakeWatchQuery(inode, true));
+bool InodeWatcher::HoldsWatch(InodeId inode, bool includes_content, Validity validity) {
+  return FindAttributes(MakeWatchQuery(inode, includes_content), validity).has_value();
+}
+
+std::optional<Attributes> InodeWatcher::FindCover(InodeId inode, Usage usage, Validity validity) {
+  std::optional<Attributes> cover = FindAttributes(MakeWatchQuery(inode, true), validity);
   // This host's writes end a lease. Only a watch proves that a new version has no other host's change.
   if (!cover && !(usage.is_readable && usage.is_writable && CanWatch())) {
-    cover = reader.FindLeasedAttributes(GetAttributesQuery{inode});
+    cover = FindAttributes(GetAttributesQuery{inode}, validity);
   }
-  if (!cover && !usage.is_readable) cover = reader.FindLeasedAttributes(MakeWatchQuery(inode, false));
-  if (!cover && !usage.is_readable) {
-    cover = reader.FindLeasedAttributes(GetAttributesQuery{inode, /*is_for_traversal=*/true});
-  }
-  return cover ? std::optional(cover->attributes) : std::nullopt;
+  if (cover || usage.is_readable) return cover;
+  cover = FindAttributes(MakeWatchQuery(inode, false), validity);
+  return cover ? cover : FindAttributes(GetAttributesQuery{inode, /*is_for_traversal=*/true}, validity);
 }
 
 Task<Result<Attributes>> InodeWatcher::AcquireWatch(InodeId inode, Usage usage, Duration max_retry_delay) {
   for (Duration delay = kMinRetryDelay;; delay *= 2) {
     Result<Attributes> attributes = co_await client_.reader().RunQuery(MakeWatchQuery(inode, usage.is_readable));
-    if (!attributes.ok() || HoldsWatch(inode, usage.is_readable) || delay > max_retry_delay) co_return attributes;
+    if (!attributes.ok() || HoldsWatch(inode, usage.is_readable, Validity::kHeld) || delay > max_retry_delay) {
+      co_return attributes;
+    }
     co_await runtime_.Sleep(delay);
   }
+}
+
+Task<Result<Attributes>> InodeWatcher::AcquireWatchPersistently(InodeId inode, Usage usage,
+                                                                Duration max_delay_after_failure) {
+  if (runtime_.Now() < next_retry_time_) co_return co_await AcquireWatch(inode, usage, max_delay_after_failure);
+  const Result<Attributes> attributes = co_await AcquireWatch(inode, usage, kMaxPersistentRetryDelay);
+  if (attributes.ok() && !FindCover(inode, usage, Validity::kHeld)) {
+    next_retry_time_ = runtime_.Now() + kPersistentRetryPause;
+  }
+  co_return attributes;
 }
 
 Task<Attributes> InodeWatcher::PrepareOpen(Attributes attributes, Usage usage) {
@@ -132,10 +149,7 @@ Task<Attributes> InodeWatcher::PrepareOpen(Attributes attributes, Usage usage) {
   }
   const std::optional<Attributes> cover = FindCover(inode, usage);
   if (cover && IncludesCover(attributes, *cover, usage)) co_return attributes;
-  const bool retries = runtime_.Now() >= next_retry_time_;
-  const Result<Attributes> current =
-      co_await AcquireWatch(inode, usage, retries ? kMaxOpenRetryDelay : Duration::zero());
-  if (retries && !FindCover(inode, usage)) next_retry_time_ = runtime_.Now() + kOpenRetryPause;
+  const Result<Attributes> current = co_await AcquireWatchPersistently(inode, usage, Duration::zero());
   co_return current.ok() && HasSamePermissions(*current, attributes) ? *current : attributes;
 }
 
@@ -154,6 +168,7 @@ void InodeWatcher::AddHandle(InodeId id, uint64_t handle, Usage usage, const Att
   if (cover && inode->is_covered && was_readable == usage.is_readable) return;
   if (cover && inode->handles.size() == 1 && IncludesCover(attributes, *cover, usage)) {
     inode->is_covered = true;
+    inode->open_version = attributes.content_version;
   } else if (cover || CanWatch()) {
     RequestRefresh(inode);
   } else {
@@ -183,7 +198,7 @@ Task<> InodeWatcher::RecordAppend(InodeId id, uint64_t handle) {
   if (usage == inode.handles.end() || usage->second.is_readable) co_return;
   const bool was_readable = inode.GetUsage().is_readable;
   usage->second.is_readable = true;
-  if (!was_readable) co_await RefreshInodes(inodes);
+  if (!was_readable) co_await RefreshInodes(inodes, kMaxAcknowledgementDelay);
 }
 
 Task<Status> InodeWatcher::RunChange(InodeId id, Task<Status> change) {
@@ -234,6 +249,10 @@ bool InodeWatcher::IsContentCurrent(InodeId id) {
          HoldsWatch(id, /*includes_content=*/true);
 }
 
+bool InodeWatcher::HasOnlyLocalChanges(InodeId id, Version page_version) {
+  return IsContentCurrent(id) && page_version >= inodes_.at(id)->open_version;
+}
+
 bool InodeWatcher::MayHaveOutdatedContent(InodeId id) {
   const auto found = inodes_.find(id);
   if (found == inodes_.end() || !found->second->GetUsage().is_readable) return false;
@@ -272,7 +291,7 @@ Task<> InodeWatcher::ReplaceReturnedLeases(InodeId removed_inode) {
     MarkUncovered(*inode);
     return (!cover && !CanWatch()) || (inode->inode == removed_inode && !inode->GetUsage().is_readable);
   });
-  co_await RefreshInodes(inodes);
+  co_await RefreshInodes(inodes, kMaxAcknowledgementDelay);
 }
 
 // Not a coroutine: the inodes stop being covered before this returns.
@@ -295,8 +314,11 @@ Task<> InodeWatcher::Drop(std::vector<LeaseKey> keys) {
     }
   }
   // Without a watch, the change follows this acknowledgement at an unknown time.
-  for (const SharedInode& inode : inodes) inode->poll_interval = kMinRetryDelay;
-  return RefreshInodes(inodes);
+  for (const SharedInode& inode : inodes) {
+    inode->poll_interval = kMinRetryDelay;
+    inode->precedes_acknowledgement = !drops_all;
+  }
+  return RefreshInodes(inodes, drops_all ? kShortRefreshTimeout : kMaxAcknowledgementDelay);
 }
 
 std::optional<Task<>> InodeWatcher::HandleNotices(std::span<const LeaseRevocation> notices) {
@@ -321,8 +343,11 @@ std::optional<Task<>> InodeWatcher::HandleNotices(std::span<const LeaseRevocatio
     if (inodes.empty() || inodes.back() != inode) inodes.push_back(inode);
   }
   if (inodes.empty()) return std::nullopt;
-  for (const SharedInode& inode : inodes) inode->poll_interval = kMinRetryDelay;
-  return RefreshInodes(inodes, /*is_for_notice=*/true);
+  for (const SharedInode& inode : inodes) {
+    inode->poll_interval = kMinRetryDelay;
+    inode->precedes_acknowledgement = true;
+  }
+  return RefreshInodes(inodes, kMaxAcknowledgementDelay, /*is_for_notice=*/true);
 }
 
 void InodeWatcher::MarkUncovered(OpenInode& inode) {
@@ -344,32 +369,54 @@ void InodeWatcher::RequestRefresh(const SharedInode& inode, bool is_for_notice) 
   current_task_context = request_id;
 }
 
-Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes, bool is_for_notice) {
+Task<> InodeWatcher::RefreshInodes(const std::vector<SharedInode>& inodes, Duration timeout, bool is_for_notice) {
   std::vector<std::pair<SharedInode, uint64_t>> requests;
   for (const SharedInode& inode : inodes) {
     RequestRefresh(inode, is_for_notice);
     if (CanWatch()) requests.emplace_back(inode, inode->request_count);
   }
-  return WaitForRefreshes(std::move(requests));
+  return WaitForRefreshes(std::move(requests), timeout);
 }
 
-Task<> InodeWatcher::WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_t>> requests) {
-  const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
+Task<> InodeWatcher::WaitForRefreshes(std::vector<std::pair<SharedInode, uint64_t>> requests, Duration timeout) {
+  const TimePoint start_time = runtime_.Now();
   for (const auto& [inode, request_count] : requests) {
-    const TimePoint free_end_time = runtime_.Now() + kFreeRefreshDuration;
-    const TimePoint* const known_time = budget_reset_times_.Find(inode->inode);
-    const TimePoint budget_reset_time = known_time != nullptr ? std::max(*known_time, free_end_time) : free_end_time;
-    const Duration budget =
-        std::max(kDelayBudget - (budget_reset_time - free_end_time) / kBudgetRefillFactor, Duration());
-    if (budget < kFreeRefreshDuration) continue;
-    while (inode->satisfied_request_count < request_count && !inode->handles.empty() &&
-           co_await WaitUntil(runtime_, inode->changed, std::min(deadline, free_end_time + budget))) {
-    }
-    if (const Duration delay = runtime_.Now() - free_end_time; delay > Duration::zero()) {
-      budget_reset_times_.Insert(inode->inode, budget_reset_time + kBudgetRefillFactor * std::min(delay, budget));
-    }
-    if (runtime_.Now() >= deadline) co_return;
+    co_await WaitForRefresh(*inode, request_count, start_time, timeout);
   }
+}
+
+Task<> InodeWatcher::WaitForRefresh(OpenInode& inode, uint64_t request_count, TimePoint start_time, Duration timeout) {
+  const auto is_pending = [&] { return inode.satisfied_request_count < request_count && !inode.handles.empty(); };
+  if (!is_pending() || inode.has_timed_out) co_return;
+  const TimePoint wait_start_time = runtime_.Now();
+  const bool is_budget_exhausted = splice_budget_.IsExhausted(inode.inode, wait_start_time);
+  bool has_waited_for_splices = false;
+  for (TimePoint now = wait_start_time; is_pending(); now = runtime_.Now()) {
+    has_waited_for_splices |= page_cache_.IsWaitingForSplices(inode.inode);
+    if (has_waited_for_splices && is_budget_exhausted) {
+      co_return ReportLateRefresh(inode.inode, "it grows continuously while its last page is spliced or mapped");
+    }
+    const Duration elapsed = now - start_time;
+    if (elapsed >= timeout) {
+      inode.has_timed_out = elapsed >= kMaxAcknowledgementDelay;
+      if (inode.has_timed_out) ReportLateRefresh(inode.inode, "the update of the kernel has timed out");
+      break;
+    }
+    if (elapsed >= kShortRefreshTimeout &&
+        (page_cache_.MayWaitForTruncation(inode.inode) || client_.reader().MayWaitForMutation(inode.inode))) {
+      ReportLateRefresh(inode.inode, "the update of the kernel waits for a concurrent change");
+      break;
+    }
+    co_await WaitUntil(runtime_, inode.changed, now + kRefreshPollInterval);
+  }
+  if (has_waited_for_splices) splice_budget_.RecordWait(inode.inode, wait_start_time, runtime_.Now());
+}
+
+void InodeWatcher::ReportLateRefresh(InodeId inode, std::string_view reason) {
+  ++runtime_.metrics().GetValue("mount_late_refreshes_total");
+  if (runtime_.Now() < next_warning_time_) return;
+  next_warning_time_ = runtime_.Now() + kWarningInterval;
+  LogWarning("mappings and splices of inode {} may briefly miss another host's change: {}", inode, reason);
 }
 
 Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
@@ -377,6 +424,7 @@ Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
     const uint64_t request_count = inode->request_count;
     const bool is_covered = co_await Refresh(inode);
     inode->satisfied_request_count = request_count;
+    inode->has_timed_out = false;
     inode->changed.NotifyAll();
     if (inode->request_count != request_count || inode->handles.empty()) continue;
     if (is_covered) {
@@ -394,10 +442,12 @@ Task<> InodeWatcher::RunRefreshes(SharedInode inode) {
 Task<std::optional<Attributes>> InodeWatcher::FetchAttributes(OpenInode& inode, Usage usage) {
   ViewReader& reader = client_.reader();
   const bool needs_query = std::exchange(inode.needs_query, false);
+  const bool precedes_acknowledgement = std::exchange(inode.precedes_acknowledgement, false);
   const bool prefers_lease = std::exchange(inode.prefers_lease, false) && !(usage.is_readable && usage.is_writable);
   if (std::exchange(inode.notice_floor, std::nullopt) == reader.floor() && !needs_query) {
-    const auto watch = reader.FindLeasedAttributes(MakeWatchQuery(inode.inode, usage.is_readable));
-    if (watch) co_return watch->attributes;
+    const std::optional<Attributes> watch =
+        FindAttributes(MakeWatchQuery(inode.inode, usage.is_readable), Validity::kHeld);
+    if (watch) co_return watch;
   }
   // A gateway answers all its hosts from one lease, but each watch is a query at the leader.
   if (prefers_lease || !NeedsWatch(inode.inode, usage)) {
@@ -410,7 +460,9 @@ Task<std::optional<Attributes>> InodeWatcher::FetchAttributes(OpenInode& inode, 
     }
     if (!prefers_lease || !attributes || !NeedsWatch(inode.inode, usage)) co_return attributes;
   }
-  const Result<Attributes> answer = co_await AcquireWatch(inode.inode, usage, kMaxRefreshRetryDelay);
+  const Result<Attributes> answer =
+      co_await (precedes_acknowledgement ? AcquireWatchPersistently(inode.inode, usage, kMaxRefreshRetryDelay)
+                                         : AcquireWatch(inode.inode, usage, kMaxRefreshRetryDelay));
   co_return answer.ok() ? std::optional(*answer) : std::nullopt;
 }
 
@@ -421,13 +473,13 @@ Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
   const Usage usage = inode.GetUsage();
   const std::optional<Attributes> attributes = co_await FetchAttributes(inode, usage);
   if (!attributes || inode.handles.empty()) co_return false;
-  const std::optional<Attributes> cover = FindCover(inode.inode, usage);
+  const std::optional<Attributes> cover = FindCover(inode.inode, usage, Validity::kHeld);
   inode.update_attributes = *attributes;
   inode.update_number = ++update_count_;
   inode.RecordAttributes(*attributes);
   co_await update_kernel_(*attributes, usage.is_readable);
   // A mutation of this host may have returned the lease meanwhile.
-  co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage);
+  co_return cover&& IncludesCover(*attributes, *cover, usage) && FindCover(inode.inode, usage, Validity::kHeld);
 }
 
 void InodeWatcher::StartRecovery() {
@@ -454,7 +506,7 @@ Task<> InodeWatcher::RunRecovery() {
 }
 
 Task<> InodeWatcher::WaitForRecoveryPass(uint64_t pass_count) {
-  const TimePoint deadline = runtime_.Now() + kRefreshTimeout;
+  const TimePoint deadline = runtime_.Now() + kShortRefreshTimeout;
   while (finished_pass_count_ < pass_count && co_await WaitUntil(runtime_, recovery_changed_, deadline)) {
   }
 }
@@ -480,6 +532,22 @@ Task<bool> InodeWatcher::RefreshUncoveredInodes(size_t max_count) {
       std::ranges::any_of(requests, [](const auto& request) { return request.first->is_covered; });
 }
 
+// All leases expire together, so one inode that is still covered stands for the rest, and checking it keeps the
+// renewals running. Most expiries end with a late renewal. So at first only one inode is refreshed, whose query makes
+// this host leave a silent gateway.
+void InodeWatcher::CheckCovers() {
+  const bool is_unexpired = client_.reader().HasUnexpiredLeases();
+  if (is_unexpired) last_unexpired_time_ = runtime_.Now();
+  const bool may_be_renewed = !is_unexpired && last_unexpired_time_ > runtime_.Now() - kLateRenewalTimeout;
+  for (size_t count = 0; count < std::min(inodes_.size(), may_be_renewed ? 1 : kMaxRefreshCount); ++count) {
+    const auto next = inodes_.upper_bound(last_checked_inode_);
+    OpenInode& inode = *(next != inodes_.end() ? next : inodes_.begin())->second;
+    last_checked_inode_ = inode.inode;
+    if (is_unexpired && inode.is_covered && FindCover(inode.inode, inode.GetUsage(), Validity::kHeld)) break;
+    MarkUncovered(inode);
+  }
+}
+
 Task<> InodeWatcher::SweepInodes() {
   while (true) {
     co_await runtime_.Sleep(kSweepInterval);
@@ -488,15 +556,7 @@ Task<> InodeWatcher::SweepInodes() {
     }
     // Those of mutations that have failed, or that no handler has sent.
     if (!returned_inodes_.empty()) refreshes_.Spawn(ReplaceReturnedLeases());
-    // All leases expire together, so one inode that is still covered stands for the rest. Checking it keeps the
-    // renewals running, and refreshing the others makes this host find another gateway.
-    for (size_t count = 0; count < std::min(inodes_.size(), kMaxRefreshCount); ++count) {
-      const auto next = inodes_.upper_bound(last_checked_inode_);
-      OpenInode& inode = *(next != inodes_.end() ? next : inodes_.begin())->second;
-      last_checked_inode_ = inode.inode;
-      if (inode.is_covered && FindCover(inode.inode, inode.GetUsage())) break;
-      MarkUncovered(inode);
-    }
+    CheckCovers();
     if (CanWatch() && uncovered_inodes_.size() > kMaxPolledInodeCount) {
       if (recovery_.size() == 0) StartRecovery();
       continue;

@@ -28,7 +28,8 @@ Task<Semaphore::Permit> PageCache::LockFile(File& file) {
 }
 
 bool PageCache::HasOutdatedPages(const File& file, const Attributes& attributes) const {
-  return file.page_version < attributes.content_version && !(is_content_current_ && is_content_current_(file.inode));
+  return file.page_version < attributes.content_version &&
+         !(has_only_local_changes_ && has_only_local_changes_(file.inode, file.page_version));
 }
 
 Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding) {
@@ -116,7 +117,7 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
   file.next_size = next_size;
   const absl::Cleanup finish = [&] {
     file.next_size = 0;
-    file.holds_short_reads = false;
+    file.holds_short_reads = file.is_waiting_for_splices = false;
   };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
   if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
@@ -139,8 +140,9 @@ Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_s
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
     file.holds_short_reads = is_binding;
+    file.is_waiting_for_splices = true;
     co_await file.WaitForSplices(kernel_.inspector());
-    file.holds_short_reads = false;
+    file.holds_short_reads = file.is_waiting_for_splices = false;
     file.retired_short_read_count = short_read_count;
   }
   // A page fault cannot be refused, so it may have left another padded page.

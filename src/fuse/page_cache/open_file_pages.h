@@ -104,6 +104,7 @@ struct PageCache::File : KernelInode {
   bool needs_probe = false;        // The file has shrunk since ProbeSize has last succeeded.
   bool is_probing_size = false;    // ProbeSize has an entry in `probe_sizes`.
   bool holds_short_reads = false;  // From the last drop before a write's growth until its reply.
+  bool is_waiting_for_splices = false;
   size_t running_write_count = 0;
   bool has_parallel_writes = false;  // Since `running_write_count` was 0.
   // The offset or size of the last hidden call that was refused, once the kernel has been given another size.

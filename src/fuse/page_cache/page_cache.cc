@@ -17,12 +17,12 @@ constexpr size_t kMaxParallelProbeCount = 16;
 }  // namespace
 
 PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory,
-                     CurrencyChecker is_content_current)
+                     CurrencyChecker has_only_local_changes)
     : kernel_(kernel),
       nodes_(nodes),
       fetch_attributes_(std::move(fetch_attributes)),
       memory_(memory),
-      is_content_current_(std::move(is_content_current)),
+      has_only_local_changes_(std::move(has_only_local_changes)),
       probe_slots_(kMaxParallelProbeCount),
       closed_files_(kMaxClosedFileCount) {
   for (RetainedRecord& record : TakeInheritedRecords(memory, RecordKind::kKernelSize)) {
@@ -199,6 +199,16 @@ Task<> PageCache::RefreshFile(Attributes attributes) {
   co_await Synchronize(file, attributes, Purpose::kPageRefresh);
   if (!file->needs_probe || !file->size.MayBeLarger()) co_return;
   std::ignore = co_await SetKernelSize(file, /*link=*/"", /*has_inode_lock=*/false);
+}
+
+bool PageCache::IsWaitingForSplices(InodeId inode) const {
+  const auto file = FindFile(inode);
+  return file && file->is_waiting_for_splices;
+}
+
+bool PageCache::MayWaitForTruncation(InodeId inode) const {
+  const auto file = FindFile(inode);
+  return file && size_changes_.contains(inode) && file->started_read_count > file->finished_read_count;
 }
 
 Task<Status> PageCache::RefreshOutdatedFile(InodeId inode) {

@@ -31,11 +31,11 @@ class PageCache {
  public:
   using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
 
-  // As InodeWatcher::IsContentCurrent: a new version of such a file has only this host's changes.
-  using CurrencyChecker = std::function<bool(InodeId)>;
+  // As InodeWatcher::HasOnlyLocalChanges.
+  using CurrencyChecker = std::function<bool(InodeId, Version page_version)>;
 
   PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes, RetainedMemory* memory = nullptr,
-            CurrencyChecker is_content_current = nullptr);
+            CurrencyChecker has_only_local_changes = nullptr);
   ~PageCache();
 
   // Call it before any reply that has `attributes`.
@@ -48,7 +48,11 @@ class PageCache {
   Task<> PrepareRefreshReply(Attributes& attributes);
   // Gives the kernel the size of `attributes`, and drops the pages that are older.
   Task<> RefreshFile(Attributes attributes);
-  // The same with the current attributes, if the kernel's copy differs from them.
+  // Whether a growth, and so RefreshFile, is waiting for the search for preempted splices.
+  bool IsWaitingForSplices(InodeId inode) const;
+  // Whether RefreshFile may be waiting for a locked page, whose read waits for this host's truncation to return.
+  bool MayWaitForTruncation(InodeId inode) const;
+  // As RefreshFile with the current attributes, if the kernel's copy differs from them.
   Task<Status> RefreshOutdatedFile(InodeId inode);
   // Raises the kernel's size if the file has grown.
   Task<Status> RefreshSize(InodeId inode);
@@ -199,7 +203,7 @@ class PageCache {
   const NodeMap nodes_;
   AttributeFetcher fetch_attributes_;
   RetainedMemory* const memory_;
-  CurrencyChecker is_content_current_;
+  CurrencyChecker has_only_local_changes_;
   std::map<InodeId, RetainedRecord> inherited_sizes_;  // Until RestoreHandle.
   std::map<InodeId, std::shared_ptr<File>> open_files_;
   std::map<InodeId, std::shared_ptr<File>> cached_files_;

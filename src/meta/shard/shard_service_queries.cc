@@ -72,6 +72,7 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
 Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*peer*/, SyncShardLeasesRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   if (request.sync.kind == LeaseSyncKind::kRenew) {
+    leadership_->leases->RecordRenewal(request.sync);
     ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
     ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   }

@@ -18,6 +18,9 @@ namespace rowan {
 inline constexpr Duration kLeaseDuration = 800ms;
 // What a client uses of it. Reads are fresh while no grantor's clock runs 25% faster than a client's.
 inline constexpr Duration kUsableLeaseDuration = kLeaseDuration * 4 / 5;
+// How long a change waits for a holder that keeps renewing while it handles the revocation. It bounds the effect of a
+// host whose kernel is stuck, and is shorter than a client's timeout for one attempt.
+inline constexpr Duration kMaxAcknowledgementDelay = 5s;
 
 // A hash of what is leased; a collision only causes a needless revocation.
 using LeaseKey = Id<struct LeaseKeyTag>;
@@ -88,6 +91,9 @@ struct LeaseSync {
   std::vector<uint64_t> early_numbers;  // So are these.
   LeaseReturn lease_return;
   std::vector<SoleWatcher> sole_watchers;  // Part of `lease_return`, and ignored together with it.
+  // Of kRenew, unless it is 0: the holder is still handling this revocation. The grantor then keeps waiting for the
+  // unacknowledged ones from here to `received_count`.
+  uint64_t first_running_number = 0;
 };
 
 // Takes the place of the revocation of a shared watch (WatchInodeQuery), which stays held. It is numbered and

@@ -53,8 +53,8 @@ struct DeferredMutations {
   std::optional<PendingWatches> watches;
 };
 
-// Answered once the watchers have acknowledged or their leases have expired, which takes at most kLeaseDuration. After
-// an error, the gateway waits for that long itself.
+// Answered once the watchers have acknowledged or their leases have expired, which takes at most
+// kMaxAcknowledgementDelay. After an error, the gateway waits until kLeaseDuration has passed.
 struct AwaitWatchersRequest {
   static constexpr Method kMethod{305, "AwaitWatchers", Role::kServer};
   using Response = Empty;
