@@ -78,11 +78,6 @@ Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::v
   std::vector<Result<VersionedAnswer>> results;
   results.reserve(response->answers.size());
   for (VersionedAnswer& answer : response->answers) {
-    // A move out of the tree would not revoke a lease. The revocation of a watch brings nothing but a new query.
-    if (tree_root_ && results.size() < request.queries.size() &&
-        !std::holds_alternative<WatchInodeQuery>(request.queries[results.size()].query)) {
-      answer.lease.reset();
-    }
     if (answer.answer.code() == ErrorCode::kVolumeMoved && results.size() < request.queries.size()) {
       context_.cluster.ForgetVolume(request.queries[results.size()].view.volume);
     }

@@ -43,6 +43,14 @@ std::optional<LeaseGrant> LeaseAuthority::GrantAfterChange(LeaseHolderId holder,
   return unapplied_key_counts_.contains(scope) ? std::nullopt : std::optional(grantor_.Grant(holder, keys, scope));
 }
 
+std::optional<LeaseGrant> LeaseAuthority::GrantTree(LeaseHolderId holder, VolumeId volume, InodeId root,
+                                                    std::optional<TimePoint> settled_time) {
+  // The changes that have started before the first call have listed no keys of trees.
+  const TimePoint first_time = first_tree_times_.try_emplace(volume, runtime_.Now()).first->second;
+  if (first_time >= settled_time.value_or(GetSettledTime())) return std::nullopt;
+  return Grant(holder, {GetTreeKey(volume, root)}, volume, settled_time);
+}
+
 bool LeaseAuthority::RevokeAll() {
   suspension_end_time_ = runtime_.Now() + kLeaseDuration;
   grantor_.Revoke(kAllLeaseKeys);

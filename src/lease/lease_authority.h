@@ -43,6 +43,11 @@ class LeaseAuthority {
   // have been revoked lately, as they are where several hosts take turns.
   std::optional<LeaseGrant> GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {},
                                              std::optional<TimePoint> settled_time = {});
+  // Grants GetTreeKey, without which an answer under a path grant gets no lease. The arguments are as for Grant.
+  std::optional<LeaseGrant> GrantTree(LeaseHolderId holder, VolumeId volume, InodeId root,
+                                      std::optional<TimePoint> settled_time);
+  // Unless this is true when it starts, a change need not list keys of trees.
+  bool MayHaveTreeLeases(VolumeId volume) const { return first_tree_times_.contains(volume); }
   // Every change that has started before this time has applied.
   TimePoint GetSettledTime() const;
   // Starts to move what a grant of `keys` reads into the CPU's cache.
@@ -146,7 +151,7 @@ class LeaseAuthority {
   void MarkRevoked(LeaseKey key);
   void MarkChanged(std::span<const LeaseKey> keys);
   void MarkVolumeChanged(VolumeId volume);
-  // The lowest bit of every key is set.
+  // The lowest bit of a key is no part of its hash.
   KeyHistory& GetHistory(LeaseKey key) { return histories_[(key.value() >> 1) & (histories_.size() - 1)]; }
 
   Runtime& runtime_;
@@ -162,6 +167,7 @@ class LeaseAuthority {
   TimePoint mark_period_end_time_ = TimePoint::min();
   size_t mark_count_ = 0;                              // In that period.
   std::map<VolumeId, TimePoint> volume_change_times_;  // Of each volume's last RunVolumeChange.
+  std::map<VolumeId, TimePoint> first_tree_times_;     // Of each volume's first GrantTree.
   std::list<UnappliedChange> unapplied_changes_;       // Oldest first.
   absl::flat_hash_map<LeaseKey, uint32_t> unapplied_key_counts_;
 };

@@ -4,6 +4,8 @@
 #include <array>
 #include <atomic>
 
+#include "lease/lease_keys.h"
+
 namespace rowan {
 namespace {
 
@@ -62,7 +64,7 @@ bool LeaseHolder::PrecedesReturn(const LeaseGrant& grant) const {
 }
 
 void LeaseHolder::Drop(LeaseKey key) {
-  if (!id_ || !key || returns_.numbers.size() >= kMaxReturnedKeyCount) return;
+  if (!id_ || !key || IsTreeKey(key) || returns_.numbers.size() >= kMaxReturnedKeyCount) return;
   const bool was_held = serials_.erase(key) > 0;
   const uint64_t number = returns_.count + 1;
   if (std::exchange(returns_.numbers[key], number) != number || was_held) returns_.unsent_keys.push_back(key);
@@ -142,7 +144,9 @@ void LeaseHolder::ApplyUpdate(const LeaseUpdate& update) {
   const bool is_complete = new_count <= update.revoked_keys.size();
   std::vector<LeaseRevocation> revocations;
   if (is_complete) {
-    for (const LeaseKey key : std::span(update.revoked_keys).last(new_count)) revocations.push_back({key});
+    for (const LeaseKey key : std::span(update.revoked_keys).last(new_count)) {
+      revocations.push_back({IsTreeKey(key) ? kAllLeaseKeys : key});
+    }
     for (const WatchNotice& notice : update.notices) {
       if (notice.number - first_number < new_count) revocations[notice.number - first_number].notice = notice;
     }

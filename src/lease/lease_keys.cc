@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kContent = "/content";
 constexpr std::string_view kPermissions = "/permissions";
 constexpr std::string_view kNames = "/names";
+constexpr std::string_view kTree = "/tree";
 constexpr std::string_view kVolume = "/volume";
 constexpr std::string_view kWatch = "/watch";
 
@@ -70,6 +71,8 @@ LeaseKey GetWatchKey(LeaseKey key, SessionId session) {
 }
 
 LeaseKey GetLeaseScope(VolumeId volume) { return MakeKey(volume, InodeId(), kVolume); }
+
+LeaseKey GetTreeKey(VolumeId volume, InodeId root) { return LeaseKey((MakeKey(volume, root, kTree).value() ^ 1) | 2); }
 
 LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query) {
   return MakeKey(volume, query.inode, query.includes_content ? kContent : kPermissions);

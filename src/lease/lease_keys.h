@@ -24,6 +24,10 @@ inline LeaseKey GetSharedWatchKey(LeaseKey key) { return GetWatchKey(key, Sessio
 // The scopes of a volume's leases, and of its watches.
 LeaseKey GetLeaseScope(VolumeId volume);
 inline LeaseKey GetWatchScope(VolumeId volume) { return GetSharedWatchKey(GetLeaseScope(volume)); }
+// The key that a move into or out of the directory `root` ends. Only a gateway's holder for the path grants of that
+// directory gets it, and takes its revocation for one of kAllLeaseKeys. It alone lacks the lowest bit.
+LeaseKey GetTreeKey(VolumeId volume, InodeId root);
+inline bool IsTreeKey(LeaseKey key) { return key && key.value() % 2 == 0; }
 // The key whose changes revoke the watch of `query`.
 LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query);
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a

@@ -1,4 +1,5 @@
 // Path grants through gateways, whose caches and leases other hosts have filled.
+#include "client/transactions/transaction_client.h"
 #include "rpc/schema/delegation.h"
 #include "rpc/schema/lock_wait.h"
 #include "simulation/scenario.h"
@@ -80,6 +81,25 @@ TEST_F(PathGrantTest, CachesOfOtherHostsAnswerNothing) {
   AcquireLease(*owner_, contract_);
   EXPECT_THAT(Read(*vendor_, particles_), IsOkAndHolds(1));
   ExpectUnreachable(contract_);
+}
+
+TEST_F(PathGrantTest, MoveOutOfTheTreeRevokesOnlyTheConfinedHostsLeases) {
+  AcquireLease(*vendor_, particles_);
+  AcquireLease(*owner_, contract_);
+  ASSERT_TRUE(HasLease(*vendor_, particles_));
+  MoveCacheOut();
+  EXPECT_TRUE(HasLease(*owner_, contract_));
+  ExpectUnreachable(particles_);
+}
+
+TEST_F(PathGrantTest, TransactionThatMovesADirectoryOutRevokesTheLeases) {
+  const BegunTransaction transaction = *Run(BeginOnVolume(owner_->volume(), {kRootInode}));
+  const BranchTag tag = GetBranchTag(transaction.root);
+  const RenameEntry rename{AddBranchTag(tag, shot_), "cache", AddBranchTag(tag, private_), "cache"};
+  ASSERT_THAT(Run(owner_->volume().Mutate(rename)), IsOk());
+  AcquireLease(*vendor_, particles_);
+  ASSERT_THAT(Run(CommitAndWait(owner_->runtime(), owner_->volume(), transaction.id, /*user_id=*/0)), IsOk());
+  ExpectUnreachable(particles_);
 }
 
 TEST_F(PathGrantTest, HostCannotChooseItsTree) {

@@ -2,11 +2,12 @@
 
 #include <map>
 
+#include "meta/shard/tree_leases.h"
 #include "meta/snapshots/transaction_worker.h"
 
 namespace rowan {
 
-MutationKeys ListMutationKeys(ShardState& state, const std::vector<Mutation>& mutations) {
+MutationKeys ListMutationKeys(ShardState& state, const LeaseAuthority& leases, const std::vector<Mutation>& mutations) {
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
     const Result<Answer> child = state.queries().AnswerQuery({.view = {volume}, .query = lookup}).answer;
     return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
@@ -16,6 +17,7 @@ MutationKeys ListMutationKeys(ShardState& state, const std::vector<Mutation>& mu
   keys.end_indexes.reserve(mutations.size());
   for (const Mutation& mutation : mutations) {
     AppendChangedKeys(mutation, find_child, keys.all.keys);
+    if (leases.MayHaveTreeLeases(mutation.volume)) AppendTreeKeys(state, mutation, keys.all.keys);
     const size_t key_count = keys.all.keys.size();
     AppendAbortedKeys(state, mutation, keys.all.keys);
     // The root of a transaction is behind its id, as an inode is behind a name.

@@ -15,6 +15,10 @@ constexpr size_t kPrefetchDistance = 8;
 // which answers several later requests of the same system call.
 std::optional<LeaseGrant> GrantLease(LeaseAuthority& leases, LeaseHolderId holder, const LeaseCandidate& candidate,
                                      std::optional<TimePoint> settled_time) {
+  if (candidate.tree_root) {
+    std::optional<LeaseGrant> tree = leases.GrantTree(holder, candidate.volume, candidate.tree_root, settled_time);
+    if (!tree || !tree->holder) return tree;  // A refusal, or only an offer.
+  }
   std::optional<LeaseGrant> grant = leases.Grant(holder, candidate.keys, candidate.volume, settled_time);
   if (!grant && candidate.is_streamed_file) {
     grant = leases.GrantAfterChange(holder, candidate.keys, candidate.volume, settled_time);
@@ -32,7 +36,8 @@ void AppendLeaseCandidate(volume::ShardQueries state, const ViewQuery& query, co
                           size_t answer_index, std::vector<LeaseCandidate>& candidates) {
   const LeaseKeys keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
   if (!keys.subject) return;
-  LeaseCandidate& candidate = candidates.emplace_back(query.view.volume, keys, LeaseKey(), answer_index);
+  LeaseCandidate& candidate =
+      candidates.emplace_back(query.view.volume, keys, LeaseKey(), query.tree_root, answer_index);
   const Attributes* file = GetAttributes(answer.answer);
   if (file == nullptr || S_ISDIR(file->mode)) return;
   if (std::holds_alternative<LookupQuery>(query.query)) {

@@ -16,6 +16,7 @@ struct LeaseCandidate {
   LeaseKeys keys;
   // Replaces `keys.subject` in a lease on only the name and permissions of a file that is changing. It may be absent.
   LeaseKey partial_subject;
+  InodeId tree_root;  // As in ViewQuery.
   uint32_t answer_index = 0;
   bool is_regular_file = false;
   bool is_streamed_file = false;  // It is large, and its writers have closed it.

@@ -70,13 +70,14 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   }
   const LeaseReturn lease_return = std::exchange(request.lease_return, {});
   leadership_->leases->HandleReturn(lease_return);
-  const auto list_keys = [&] { return ListMutationKeys(shard_.state(), request.mutations).all.keys; };
+  std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  const auto list_keys = [&] { return ListMutationKeys(shard_.state(), *leases, request.mutations).all.keys; };
   co_await shard_.group().PreloadRecords(list_keys);
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   const Term term = leadership_->term;
-  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  leases = leadership_->leases;
   const bool may_defer = context_.cluster.topology().feature_version >= kFeatureVersion5;
-  MutationKeys keys = ListMutationKeys(shard_.state(), request.mutations);
+  MutationKeys keys = ListMutationKeys(shard_.state(), *leases, request.mutations);
   std::vector<DeferredMutations> blocked;
   if (may_defer) blocked = DeferBlockedMutations(shard_.state(), *leases, keys, request.mutations);
   bool are_keys_outdated = !blocked.empty();
@@ -94,7 +95,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
     co_await leases->rounds().WaitForRounds(std::move(probes));
     ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   }
-  if (are_keys_outdated) keys = ListMutationKeys(shard_.state(), request.mutations);
+  if (are_keys_outdated) keys = ListMutationKeys(shard_.state(), *leases, request.mutations);
   ROWAN_CO_ASSIGN_OR_RETURN(
       CommitResponse response,
       co_await leases->RunCommit(list_keys, std::move(keys.all),

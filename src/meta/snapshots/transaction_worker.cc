@@ -1,6 +1,7 @@
 #include "meta/snapshots/transaction_worker.h"
 
 #include "lease/lease_keys.h"
+#include "meta/shard/tree_leases.h"
 #include "rpc/schema/transaction_support.h"
 
 namespace rowan {
@@ -91,6 +92,7 @@ Task<Result<std::optional<std::vector<LeaseKey>>>> TransactionWorker::ListClaime
   // Even without any, the step must wait for the leases of an earlier leader.
   keys = ListInodeKeys(volume, root);
   for (const InodeId inode : *inodes) AppendInodeKeys(volume, inode, *keys);
+  if (leases_.MayHaveTreeLeases(volume)) AppendTreeKeysOfMerge(shard_.state(), volume, root, *inodes, *keys);
   co_return keys;
 }
 

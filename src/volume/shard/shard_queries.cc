@@ -1,6 +1,7 @@
 #include "volume/shard/shard_queries.h"
 
 #include "volume/branch/transactions.h"
+#include "volume/map/ancestry.h"
 #include "volume/map/difference.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/confinement.h"
@@ -155,6 +156,20 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   }
   const Version change_version = std::min(FindChangeVersion(volume, query.query, answer), version);
   return {version, std::move(answer), std::nullopt, change_version};
+}
+
+std::vector<InodeId> ShardQueries::ListAncestors(VolumeId id, InodeId directory) {
+  shard_.cache.Trim();
+  std::vector<InodeId> ancestors;
+  const Result<LiveVolume*> volume = shard_.FindVolume(id);
+  if (!volume.ok()) return ancestors;
+  const Inode* inode = FindVisibleInode((*volume)->map, Version(), directory);
+  if (inode == nullptr || !inode->IsDirectory()) return ancestors;
+  FindAncestor((*volume)->map, Version(), directory, [&](InodeId ancestor) {
+    ancestors.push_back(ancestor);
+    return false;
+  });
+  return ancestors;
 }
 
 Result<const HistoryState*> ShardQueries::FindDifferenceHistory(const ReadDifferenceRequest& request) {

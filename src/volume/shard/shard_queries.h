@@ -56,6 +56,8 @@ class ShardQueries {
   void TouchRecords(const Mutation& mutation);
   void TouchRecords(const CommitCommand& commit);
   VersionedAnswer AnswerQuery(const ViewQuery& query);
+  // From `directory` itself up to the root. Empty if it is no directory.
+  std::vector<InodeId> ListAncestors(VolumeId id, InodeId directory);
   // The page examines at most `max_count` records.
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request, size_t max_count = SIZE_MAX);
   // Returns the state of the volume's history, if that has the snapshots of `request`.
