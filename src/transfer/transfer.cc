@@ -1,12 +1,12 @@
 #include "transfer/transfer.h"
 
-#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <set>
 
+#include "client/read/granted_paths.h"
 #include "client/transactions/transaction_client.h"
 #include "transfer/local_metadata.h"
 #include "transfer/local_tree.h"
@@ -25,8 +25,7 @@ bool IsDirectory(const Result<TreeInode::Pointer>& inode) { return inode.ok() &&
 std::string JoinPath(const PathComponents& components) { return fmt::format("/{}", fmt::join(components, "/")); }
 
 Result<PathComponents> SplitVolumePath(const VolumeInfo& volume, const std::string& path) {
-  PathComponents components = absl::StrSplit(path, '/', absl::SkipEmpty());
-  std::erase(components, ".");
+  ROWAN_ASSIGN_OR_RETURN(const PathComponents components, SplitGrantedPath(volume, path));
   if (std::ranges::count(components, "..") > 0) {
     return MakeError(ErrorCode::kInvalidArgument, "path {:?} must not contain \"..\"", path);
   }
@@ -148,6 +147,8 @@ class UnfinishedFileFinder {
       : volume_(volume), path_(std::move(path)), descriptions_(descriptions) {}
 
   Task<Status> LoadMarks() {
+    queries_each_file_ = volume_.client.volume().tree_root != InodeId();  // A path grant permits no list.
+    if (queries_each_file_) co_return Status();
     ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await volume_.reader.RunQuery(ListUnfinishedQuery()));
     for (const UnfinishedFile& mark : page.files) {
       listed_inodes_.insert(mark.inode);
@@ -237,7 +238,7 @@ Task<Status> ImportInTransaction(PosixRuntime& runtime, VolumeTree& volume, Tran
   VolumeClient& client = volume.client;
   const uint32_t user_id = geteuid() == 0 && client.volume().is_root_squashed ? kNobodyId : geteuid();
   ROWAN_CO_ASSIGN_OR_RETURN(const BegunTransaction transaction,
-                            co_await BeginOnVolume(client, {kRootInode, user_id, /*ends_with_session=*/true}));
+                            co_await BeginOnVolume(client, {volume.root, user_id, /*ends_with_session=*/true}));
   volume.root = transaction.root;
   Status status = co_await CopyIntoVolume(runtime, volume, std::move(options), progress);
   if (status.ok()) status = co_await CommitAndWait(runtime, client, transaction.id, user_id);
@@ -252,9 +253,13 @@ Task<Status> ImportInTransaction(PosixRuntime& runtime, VolumeTree& volume, Tran
 Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
                         CopyProgress& progress) {
   VolumeTree volume(client, client.reader(), pool);
+  volume.root = GetGrantedRoot(client.volume());
   if (!client.volume().is_block && !options.copy.is_dry_run) {
     ROWAN_CO_ASSIGN_OR_RETURN(const bool needs_transaction, co_await AreTransactionsRequired(client));
-    if (needs_transaction) co_return co_await ImportInTransaction(runtime, volume, std::move(options), progress);
+    // A path grant permits no MarkImport, whose path could be that of any tree.
+    if (needs_transaction || client.volume().tree_root) {
+      co_return co_await ImportInTransaction(runtime, volume, std::move(options), progress);
+    }
   }
   co_return co_await CopyIntoVolume(runtime, volume, std::move(options), progress);
 }
@@ -264,12 +269,16 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   ROWAN_CO_ASSIGN_OR_RETURN(const PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
   View view = client.reader().view();
   if (!view.snapshot) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await client.reader().RecallLease(LeaseKind::kWriteLease, InodeId()));
+    // A path grant permits no such recall. The files that it would flush are unfinished, and are reported as such.
+    if (!client.volume().tree_root) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await client.reader().RecallLease(LeaseKind::kWriteLease, InodeId()));
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult pin, co_await client.Mutate(CreatePin{}));
     view.snapshot = pin.version;
   }
   ViewReader reader(pool, view);
   VolumeTree volume(client, reader, pool);
+  volume.root = GetGrantedRoot(client.volume());
   const Result<TreeInode::Pointer> source = co_await WalkPath(volume, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(WalkPath(volume, path), options.copy));

@@ -20,6 +20,10 @@ constexpr size_t kMaxBufferedBytes = 48 * kMiB;
 // A file of at most this size is written and finished in one step. It is small because the file's buffer stays
 // allocated during that step, which may wait for a flush of the target's file system.
 constexpr uint64_t kSmallFileBytes = 64 * kKiB;
+constexpr size_t kMaxNamedChangeCount = 10;
+
+// Whether another program has changed or removed the entry, as is usual in a tree that is in use.
+bool IsConcurrentChange(ErrorCode code) { return code == ErrorCode::kConflict || code == ErrorCode::kNotFound; }
 
 // Whether the following entries would fail in the same way.
 bool AffectsAllEntries(ErrorCode code) {
@@ -61,6 +65,8 @@ class TreeCopier {
   TreeCopier(CopyOptions options, CopyProgress& progress) : options_(std::move(options)), progress_(progress) {}
 
   const Status& first_error() const { return first_error_; }
+  // The first of the errors that have neither been reported nor ended the copy.
+  const std::vector<Status>& concurrent_changes() const { return concurrent_changes_; }
 
   Task<> CopyInode(TreeInode& source, Destination destination) {
     Status status = source.metadata().xattr_error;
@@ -111,6 +117,9 @@ class TreeCopier {
     if (options_.report_failure && !path.empty() && !AffectsAllEntries(status.code)) {
       ++progress_.failed_entry_count;
       options_.report_failure(error);
+    } else if (!path.empty() && IsConcurrentChange(status.code)) {
+      ++progress_.failed_entry_count;
+      if (concurrent_changes_.size() < kMaxNamedChangeCount) concurrent_changes_.push_back(std::move(error));
     } else {
       first_error_ = std::move(error);
     }
@@ -360,6 +369,7 @@ class TreeCopier {
   CopyOptions options_;
   CopyProgress& progress_;
   Status first_error_;
+  std::vector<Status> concurrent_changes_;
   TreeRemover remover_{options_, progress_, first_error_};
   // Files get a quarter of the descriptors. Connections and directories have the rest, and a directory's task may
   // descend.
@@ -379,7 +389,9 @@ Task<Status> CopyTree(TreeInode& source, TreeInode* target_directory, std::strin
   TreeCopier copier(std::move(options), progress);
   co_await copier.CopyInode(source, {.directory = target_directory, .name = std::move(name)});
   if (!copier.first_error().ok() || progress.failed_entry_count == 0) co_return copier.first_error();
-  co_return MakeError(ErrorCode::kIoError, "{} of the entries failed; the others were copied",
+  std::string causes;
+  for (const Status& change : copier.concurrent_changes()) causes += change.ToString() + "; ";
+  co_return MakeError(ErrorCode::kIoError, "{}{} of the entries failed; the others were copied", causes,
                       progress.failed_entry_count);
 }
 

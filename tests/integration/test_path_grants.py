@@ -4,8 +4,8 @@ import errno
 import os
 from pathlib import Path
 
-from harness import run_rowan
-from mirror_support import get_error, list_grants
+from harness import run_rowan, wait_until
+from mirror_support import get_error, list_grants, recover_volumes, run_mirror
 from mount_support import expect_errno
 
 
@@ -45,3 +45,39 @@ def test_mount_reaches_only_the_granted_directory(shots_cluster):
     assert os.listdir(vendor) == ["frame"]
     shots_cluster.run("access", "revoke", "vendor", "--volume", "shots")
     assert list_grants(shots_cluster) == []
+
+
+def test_import_export_and_mount_of_all_volumes_use_the_granted_directory(shots_cluster):
+    studio = shots_cluster.mount("shots").path
+    for name in ("shot", "other"):
+        (studio / name).mkdir()
+    (studio / "other/contract").write_text("secret")
+    config = grant_directory(shots_cluster, "shots:/shot", "--write")
+    delivery = shots_cluster.root / "delivery"
+    delivery.mkdir()
+    (delivery / "frame").write_text("new")
+    run_rowan("import", delivery, "shots:/shot/v1", config=config)
+    assert "outside" in run_rowan("import", delivery, "shots:/other", config=config, check=False).stderr
+    run_rowan("export", "shots", shots_cluster.root / "copy", config=config)
+    assert [path.name for path in (shots_cluster.root / "copy").rglob("*")] == ["v1", "frame"]
+
+    root = shots_cluster.mount("--all", config=config).path
+    wait_until(lambda: os.statvfs(root).f_bavail > 0, "the mount point reports free space")
+    assert (root / "shots/v1/frame").read_text() == "new"
+    assert os.listdir(root / "shots") == ["v1"]
+
+
+def test_promotion_restores_the_grant_only_for_the_same_directory(clusters, fuse):
+    primary, standby = clusters
+    studio = primary.mount("assets").path
+    (studio / "it's").mkdir()
+    grant_directory(primary, "assets:/it's")
+    [grant] = list_grants(primary)
+    run_mirror(primary, standby)
+    recover_volumes(standby, ["assets"])
+    assert list_grants(standby) == [grant]
+
+    (studio / "it's").rename(studio / "old")
+    (studio / "it's").mkdir()
+    error = get_error(primary, "access", "grant", "vendor", "--volume", "assets:/it's", "--inode", grant["inode"])
+    assert "has moved" in error

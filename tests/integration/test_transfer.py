@@ -182,7 +182,8 @@ def test_export_names_the_unfinished_files_that_it_copies(cluster, source, fuse)
         assert cluster.run_json("export", "assets:a", cluster.root / "part")["unfinished_files"] == []
 
 
-def test_keep_going_copies_all_but_a_growing_file(cluster, source):
+@pytest.mark.parametrize("options", [(), ("--keep-going",)])
+def test_import_copies_all_but_a_growing_file(cluster, source, options):
     create_files(source, "a/frame", "a/render.log", "b/frame")
     # Appends to the log whenever the import opens it.
     (cluster.root / "append.c").write_text("""
@@ -195,7 +196,7 @@ def test_keep_going_copies_all_but_a_growing_file(cluster, source):
         }""")
     subprocess.run(["gcc", "-shared", "-fPIC", f"-DAPPEND_FLAGS={os.O_WRONLY | os.O_APPEND}", "-o", "append.so",
                     "append.c"], cwd=cluster.root, check=True)
-    result = run_rowan("import", source, "assets", "--keep-going", config=cluster.config, check=False,
+    result = run_rowan("import", source, "assets", *options, config=cluster.config, check=False,
                        command_prefix=["env", f"LD_PRELOAD={cluster.root}/append.so"])
     assert result.returncode == 1 and '"a/render.log": the file changed' in result.stderr
     assert "1 of the entries failed" in result.stderr

@@ -12,6 +12,7 @@ std::vector<std::string> SplitPath(std::string_view path) {
 
 Result<std::vector<std::string>> SplitGrantedPath(const VolumeInfo& volume, std::string_view path) {
   const std::vector<std::string> names = SplitPath(path);
+  if (names.empty()) return names;
   const std::vector<std::string> granted_names = SplitPath(volume.tree_path);
   const auto [rest, granted_rest] = std::ranges::mismatch(names, granted_names);
   if (granted_rest == granted_names.end()) return std::vector(rest, names.end());

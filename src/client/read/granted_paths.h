@@ -15,7 +15,7 @@ std::vector<std::string> SplitPath(std::string_view path);
 
 // The highest directory that the client can use.
 inline InodeId GetGrantedRoot(const VolumeInfo& volume) { return volume.tree_root ? volume.tree_root : kRootInode; }
-// Returns the names of `path` below GetGrantedRoot, or kPermissionDenied.
+// Returns the names of `path` below GetGrantedRoot, or kPermissionDenied. The root stands for that directory.
 Result<std::vector<std::string>> SplitGrantedPath(const VolumeInfo& volume, std::string_view path);
 // As ViewReader::ResolvePath.
 Task<Result<Attributes>> ResolveGrantedPath(ViewReader& reader, VolumeInfo volume, std::string path);

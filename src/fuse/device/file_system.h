@@ -27,7 +27,7 @@ class FileSystem {
   virtual Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node);
   virtual Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity);
   Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);
-  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
+  virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
   virtual Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
     return Open(request, node, file);
   }

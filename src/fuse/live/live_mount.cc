@@ -69,8 +69,8 @@ Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMount
   if (options.directory_path.empty() && !client.volume().tree_root) {
     co_return kRootInode;
   }
-  const std::string& path = options.directory_path.empty() ? client.volume().tree_path : options.directory_path;
-  const Result<Attributes> directory = co_await ResolveGrantedPath(client.reader(), client.volume(), path);
+  const Result<Attributes> directory =
+      co_await ResolveGrantedPath(client.reader(), client.volume(), options.directory_path);
   if (!directory.ok()) {
     co_return MakeError(directory.code(), "cannot mount {:?}: {}", options.source_name, directory.status());
   }

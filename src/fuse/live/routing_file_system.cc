@@ -255,7 +255,9 @@ MutationJournal* RoutingFileSystem::FindMutationJournal(fuse_ino_t node) {
 
 uint32_t RoutingFileSystem::GetNodeGeneration(fuse_ino_t node) {
   const VolumeTable::Volume* const volume = FindVolume(node);
-  return volume != nullptr && node == volume->GetNodeMap().GetNode(kRootInode) ? volume->state.root_generation : 0;
+  return volume != nullptr && node == volume->GetNodeMap().GetNode(volume->state.mounted_directory)
+             ? volume->state.root_generation
+             : 0;
 }
 
 int RoutingFileSystem::CheckTransactionAccess(fuse_req_t request, VolumeTable::Volume& volume, fuse_ino_t node,
@@ -281,14 +283,16 @@ FileSystem* RoutingFileSystem::SelectOwner(fuse_req_t request, fuse_ino_t& node,
     fuse_reply_err(request, EIO);
     return nullptr;
   }
-  if (volume != nullptr && use != Use::kHandleChange && volume->GetNodeMap().GetInode(node) == kRootInode &&
+  if (volume != nullptr && use != Use::kHandleChange &&
+      volume->GetNodeMap().GetInode(node) == volume->state.mounted_directory &&
       volume_list_.NeedsConfirmation(request, *volume)) {
     connection_.StartHandler(request, use >= Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
                              ConfirmNameAndRepeat(request, *volume));
     return nullptr;
   }
   const bool is_detached = volume != nullptr && !volume->attachment.file_system;
-  if (is_detached && (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != kRootInode)) {
+  if (is_detached &&
+      (use != Use::kInspection || volume->GetNodeMap().GetInode(node) != volume->state.mounted_directory)) {
     connection_.StartHandler(request, use >= Use::kChange ? RequestKind::kMutation : RequestKind::kQuery,
                              AttachAndRepeat(request, *volume));
     return nullptr;

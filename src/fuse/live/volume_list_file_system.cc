@@ -9,6 +9,7 @@ namespace {
 // Path walks renew the root's attributes too, so they must ask the catalog rarely, and wait for it only briefly.
 constexpr Duration kRootAttributeTimeout = 30s;
 constexpr Duration kRefreshTimeout = 100ms;
+constexpr Duration kUsageTimeout = 2s;
 // Some calls, such as an `open` with O_PATH, send no request after their lookup.
 constexpr Duration kFailedLookupLifetime = 5s;
 
@@ -33,7 +34,7 @@ Result<FileSystem::InodeLocation> VolumeListFileSystem::LocateInode(fuse_ino_t n
   };
   std::shared_ptr<ViewReader> reader(new ViewReader(pool_, {volume.state.id}), save_floor_and_delete);
   reader->RaiseFloor(volume.attachment.client ? volume.attachment.client->reader().floor() : volume.floor);
-  return InodeLocation{std::move(reader), kRootInode};
+  return InodeLocation{std::move(reader), volume.state.mounted_directory};
 }
 
 // A known name is only confirmed by the gateway, which keeps the catalog off the I/O path.
@@ -56,7 +57,7 @@ auto VolumeListFileSystem::ResolveName(std::string name) -> Task<Result<KnownNam
     co_return MakeError(ErrorCode::kNotFound);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeTable::Volume* volume, volumes_.AddVolume(info));
-  const fuse_ino_t node = volume->GetNodeMap().GetNode(kRootInode);
+  const fuse_ino_t node = volume->GetNodeMap().GetNode(volume->state.mounted_directory);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
   co_return KnownName{node, attributes, !info.is_name_uncacheable};
 }
@@ -185,6 +186,23 @@ Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t 
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
   co_return ReplyAttributes(request, attributes, node, 0);
+}
+
+// Any volume's answer has the free space of the cluster.
+Task<Status> VolumeListFileSystem::FetchAvailableBytes() {
+  if (listed_volumes_.empty()) ROWAN_CO_RETURN_IF_ERROR(co_await FetchVolumes());
+  if (listed_volumes_.empty()) co_return Status{};
+  ViewReader reader(pool_, {listed_volumes_.front().id});
+  const Result<VolumeUsage> usage = co_await reader.RunQuery(GetUsageQuery{});
+  if (usage.ok()) available_bytes_ = usage->cluster_available_bytes;
+  co_return MeansAbsence(usage.code()) ? co_await FetchVolumes() : usage.status();
+}
+
+// Samba reports the root's free space for a whole share. In an outage, `df` gets the last known value.
+Task<Status> VolumeListFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  if (node != FUSE_ROOT_ID) co_return co_await FileSystem::GetUsage(request, node);
+  std::ignore = co_await RunWithTimeout(runtime(), kUsageTimeout, FetchAvailableBytes());
+  co_return ReplyUsage(request, {.cluster_available_bytes = available_bytes_});
 }
 
 // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.

@@ -55,6 +55,8 @@ class VolumeListFileSystem final : public FileSystem {
   Task<Status> FetchVolumes();
   Task<> RefreshRootTimes(Future<Status> result);
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
+  Task<Status> FetchAvailableBytes();
+  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
   Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) override;
 
@@ -71,6 +73,7 @@ class VolumeListFileSystem final : public FileSystem {
   std::vector<VolumeInfo> listed_volumes_;
   uint64_t listing_sequence_ = 0;  // Of the fetch of `listed_volumes_`.
   uint64_t started_listing_count_ = 0;
+  uint64_t available_bytes_ = 0;
   TaskGroup refreshes_;
 };
 

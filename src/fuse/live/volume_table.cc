@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/log.h"
+#include "client/read/granted_paths.h"
 #include "fuse/immutable/snapshot_file_system.h"
 
 namespace rowan {
@@ -41,6 +42,16 @@ Task<Status> LogDetachmentError(std::string volume_name, Task<Status> detachment
 Task<> RunTransition(VolumeTable::Volume& volume, Task<Status> transition) {
   Status status = co_await transition;
   std::exchange(volume.transition, std::nullopt).value_or(Future<Status>()).Set(std::move(status));
+}
+
+// For a grant that now has another path. The attachment's node ids depend on the directory, so it must end first.
+void ChangeMountedDirectory(VolumeTable::Volume& volume, InodeId directory) {
+  if (volume.state.is_attached || volume.transition) {
+    volume.needs_new_session = true;
+  } else {
+    volume.state.mounted_directory = directory;
+    ++volume.state.root_generation;
+  }
 }
 
 }  // namespace
@@ -98,6 +109,7 @@ Result<VolumeTable::Volume*> VolumeTable::AddVolume(const VolumeInfo& info) {
   if (const auto found = volumes_.find(index); found != volumes_.end()) {
     Volume& volume = found->second;
     volume.state.name = info.name;  // `volume restore` can change it.
+    if (volume.state.mounted_directory != GetGrantedRoot(info)) ChangeMountedDirectory(volume, GetGrantedRoot(info));
     volume.record.Store(volume.state);
     return &volume;
   }
@@ -105,7 +117,7 @@ Result<VolumeTable::Volume*> VolumeTable::AddVolume(const VolumeInfo& info) {
     return MakeError(ErrorCode::kIoError, "cannot add volume {:?}: this mount has already seen {} volumes", info.name,
                      kMaxVolumeCount);
   }
-  return &InsertVolume({index, info.id, info.name});
+  return &InsertVolume({.index = index, .id = info.id, .name = info.name, .mounted_directory = GetGrantedRoot(info)});
 }
 
 void VolumeTable::StartTransition(Volume& volume, Task<Status> transition) {
