@@ -107,6 +107,7 @@ struct ClusterView::State : ReplicatedState {
   Task<> ForwardCommitPoints();
   LoadReport CreateLoadReport() const;
   Task<LoadReport> CollectLoad();
+  Task<Result<std::vector<RequestSample>>> CollectSamples(Duration duration);
 
   Runtime& runtime;
   RpcClient& rpc_client;
@@ -200,6 +201,8 @@ void ClusterView::State::RegisterHandlers() {
       });
   rpc_server.Register<GetLoadRequest>(
       [this](const PeerIdentity&, GetLoadRequest) -> Task<Result<LoadReport>> { co_return co_await CollectLoad(); });
+  rpc_server.Register<ListRequestSamplesRequest>(
+      [this](const PeerIdentity&, ListRequestSamplesRequest request) { return CollectSamples(request.duration); });
 }
 
 // Includes nodes that are not live: a client keeps the list, and finds out for itself.
@@ -462,6 +465,22 @@ Task<LoadReport> ClusterView::State::CollectLoad() {
     if (part.ok()) AddLoadReport(*part, sum);
   }
   co_return sum;
+}
+
+Task<Result<std::vector<RequestSample>>> ClusterView::State::CollectSamples(Duration duration) {
+  using Samples = std::vector<RequestSample>;
+  const auto list_samples = [duration](State& view) -> Task<Result<Samples>> {
+    co_return view.load_meter.ListSamples(duration);
+  };
+  std::vector<Task<Result<Samples>>> calls;
+  for (const auto& entry : replicas) {
+    if (const auto& replica = entry.second) calls.push_back(replica->Call(runtime, list_samples));
+  }
+  Samples samples = load_meter.ListSamples(duration);
+  for (const Result<Samples>& part : co_await RunAll(std::move(calls))) {
+    if (part.ok()) samples.insert(samples.end(), part->begin(), part->end());
+  }
+  co_return samples;
 }
 
 Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response) {

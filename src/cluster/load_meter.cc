@@ -11,14 +11,8 @@ bool IsServiceFailure(ErrorCode code) {
 void AddSample(const LoadMeter::Sample& sample, bool is_failure, LoadCounters& counters) {
   if (is_failure) {
     ++counters.error_count;
-  } else if (sample.kind == LoadKind::kRead) {
-    ++counters.read_count;
-    counters.read_bytes += sample.byte_count;
-  } else if (sample.kind == LoadKind::kWrite) {
-    ++counters.write_count;
-    counters.written_bytes += sample.byte_count;
   } else {
-    ++counters.metadata_count;
+    AddRequests(sample.kind, /*request_count=*/1, sample.byte_count, counters);
   }
 }
 
@@ -26,13 +20,6 @@ template <typename Key>
 LoadCounters& FindCounters(absl::flat_hash_map<Key, LoadCounters>& counters, const Key& key, bool may_insert) {
   if (const auto found = counters.find(key); found != counters.end()) return found->second;
   return may_insert && counters.size() < LoadMeter::kMaxKeyCount ? counters[key] : counters[Key()];
-}
-
-void AddCounters(const LoadCounters& part, LoadCounters& sum) {
-  for (const auto field : {&LoadCounters::read_count, &LoadCounters::read_bytes, &LoadCounters::write_count,
-                           &LoadCounters::written_bytes, &LoadCounters::metadata_count, &LoadCounters::error_count}) {
-    sum.*field += part.*field;
-  }
 }
 
 }  // namespace
@@ -79,6 +66,31 @@ void LoadMeter::Record(const PeerIdentity& peer, const Sample& sample, ErrorCode
   const auto [user, is_new] = hosts_[peer.host_name].try_emplace(sample.user_id);
   host_user_count_ += is_new ? 1 : 0;
   AddSample(counted, is_failure, user->second);
+}
+
+LoadMeter::Sample LoadMeter::Describe(const QueryRequest& request) {
+  const View view = request.query.view;
+  return {.kind = LoadKind::kQuery,
+          .volume = view.volume,
+          .snapshot = view.snapshot,
+          .inode = GetProperties(request.query.query).inode};
+}
+
+LoadMeter::Sample LoadMeter::Describe(const MutateRequest& request) {
+  const auto get_inode = [](const auto& operation) {
+    if constexpr (requires { operation.directory; }) {
+      return operation.directory;
+    } else if constexpr (requires { operation.inode; }) {
+      return operation.inode;
+    } else {
+      const OperationTargets targets = operation.GetProperties().targets;
+      return targets.empty() ? InodeId() : targets.back().inode;
+    }
+  };
+  return {.kind = request.GetDataSize() == 0 ? LoadKind::kMetadataChange : LoadKind::kWrite,
+          .volume = request.mutation.volume,
+          .byte_count = request.GetDataSize(),
+          .inode = std::visit(get_inode, request.mutation.operation)};
 }
 
 LoadReport LoadMeter::CreateReport() const {

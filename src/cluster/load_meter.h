@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "cluster/request_sampler.h"
 #include "rpc/rpc_server.h"
 #include "rpc/schema/cache_group.h"
 #include "rpc/schema/direct_path.h"
@@ -25,6 +26,8 @@ class LoadMeter {
     VolumeId volume;
     uint64_t byte_count = 0;
     uint32_t user_id = current_task_user_id;
+    Version snapshot;
+    InodeId inode;  // Only for the RequestSampler. It may be unset.
   };
 
   explicit LoadMeter(Runtime& runtime);
@@ -41,6 +44,9 @@ class LoadMeter {
 
   void Record(const PeerIdentity& peer, const Sample& sample, ErrorCode outcome, Duration latency);
   LoadReport CreateReport() const;
+  std::vector<RequestSample> ListSamples(Duration duration) const {
+    return sampler_.ListSamples(runtime_.Now() - std::clamp(duration, Duration::zero(), kMaxSampledDuration));
+  }
   // The metered requests in progress.
   const size_t& active_request_count() const { return active_request_count_; }
 
@@ -51,16 +57,17 @@ class LoadMeter {
   // (journal/nbd-threads.md). So this many of the requests must be of other links.
   static constexpr size_t kMinOtherLinkRequestCount = 4;
 
-  static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
+  static Sample Describe(const ReadRequest& request) {
+    return {.volume = request.view.volume, .snapshot = request.view.snapshot, .inode = request.inode};
+  }
   static Sample Describe(const PlanReadRequest& request) { return Describe(request.read); }
-  static Sample Describe(const ReadProvenPagesRequest& request) { return {LoadKind::kRead, request.block.volume}; }
+  static Sample Describe(const ReadProvenPagesRequest& request) {
+    return {.volume = request.block.volume, .snapshot = request.snapshot, .inode = request.block.inode};
+  }
   static Sample Describe(const PrefetchRequest& request) { return Describe(request.ToReadRequest()); }
   static Sample Describe(const ReadReleaseRequest& request) { return Describe(request.ToReadRequest()); }
-  static Sample Describe(const QueryRequest& request) { return {LoadKind::kQuery, request.query.view.volume}; }
-  static Sample Describe(const MutateRequest& request) {
-    return {request.GetDataSize() == 0 ? LoadKind::kMetadataChange : LoadKind::kWrite, request.mutation.volume,
-            request.GetDataSize()};
-  }
+  static Sample Describe(const QueryRequest& request);
+  static Sample Describe(const MutateRequest& request);
 
   template <typename Response>
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
@@ -82,7 +89,11 @@ class LoadMeter {
       } else if constexpr (std::is_same_v<Response, PlanReadResponse>) {
         sample.byte_count = response.ok() ? response->GetDataSize() : 0;
       }
-      Record(peer, sample, response.code(), runtime_.Now() - start_time);
+      const TimePoint now = runtime_.Now();
+      Record(peer, sample, response.code(), now - start_time);
+      if (response.ok() && sample.inode) {
+        sampler_.Record({{{sample.volume, sample.snapshot}, sample.inode}, sample.kind, sample.byte_count}, now);
+      }
       return std::move(response);
     };
     co_return record(co_await ByReference(std::move(call)));
@@ -101,6 +112,7 @@ class LoadMeter {
   absl::flat_hash_map<std::string, std::map<uint32_t, LoadCounters>> hosts_;
   size_t host_user_count_ = 0;
   uint64_t host_reset_count_ = 0;
+  RequestSampler sampler_;
 };
 
 }  // namespace rowan

@@ -48,6 +48,8 @@ class ClusterSampler {
   const ClusterSample& sample() const { return sample_; }
   // Asks the shard that had the volume at the last sample.
   Task<Result<DirectoryUsagePage>> FetchDirectoryUsage(std::string volume_name, GetDirectoryUsageQuery query);
+  const std::map<std::string, VolumeInfo>& live_volumes() const { return live_volumes_; }
+  GroupClient& GetShardClient(const GroupInfo& shard);
 
  private:
   Task<Status> ReadCatalog();
@@ -59,7 +61,6 @@ class ClusterSampler {
   Task<> ReadLoad(NodeInfo node, ClusterRates& load);
   Task<> ReadMirrors(GroupInfo shard);
   Task<> ReadVolumeSpaces(GroupInfo shard, std::map<VolumeId, VolumeSpace>& spaces);
-  GroupClient& GetShardClient(const GroupInfo& shard);
 
   RpcClient& rpc_client_;
   GroupClient catalog_;

@@ -5,18 +5,6 @@
 namespace rowan {
 namespace {
 
-void AddRates(const LoadCounters& previous, const LoadCounters& current, double seconds, LoadRates& rates) {
-  const auto get_rate = [&](uint64_t LoadCounters::* field) {
-    return static_cast<double>(current.*field - previous.*field) / seconds;
-  };
-  rates.reads += get_rate(&LoadCounters::read_count);
-  rates.read_bytes += get_rate(&LoadCounters::read_bytes);
-  rates.writes += get_rate(&LoadCounters::write_count);
-  rates.written_bytes += get_rate(&LoadCounters::written_bytes);
-  rates.metadata_requests += get_rate(&LoadCounters::metadata_count);
-  rates.errors += get_rate(&LoadCounters::error_count);
-}
-
 template <typename Key>
 LoadCounters GetCounters(const std::map<Key, LoadCounters>& counters, const Key& key) {
   const auto found = counters.find(key);
@@ -38,6 +26,18 @@ uint64_t GetBucketCount(const LoadReport& report, size_t kind_index, size_t buck
 }
 
 }  // namespace
+
+void AddRates(const LoadCounters& previous, const LoadCounters& current, double seconds, LoadRates& rates) {
+  const auto get_rate = [&](uint64_t LoadCounters::* field) {
+    return static_cast<double>(current.*field - previous.*field) / seconds;
+  };
+  rates.reads += get_rate(&LoadCounters::read_count);
+  rates.read_bytes += get_rate(&LoadCounters::read_bytes);
+  rates.writes += get_rate(&LoadCounters::write_count);
+  rates.written_bytes += get_rate(&LoadCounters::written_bytes);
+  rates.metadata_requests += get_rate(&LoadCounters::metadata_count);
+  rates.errors += get_rate(&LoadCounters::error_count);
+}
 
 std::optional<Duration> ServerRates::GetPercentile(LoadKind kind, double percent) const {
   const auto& counts = bucket_counts[static_cast<size_t>(kind)];

@@ -23,6 +23,8 @@ struct LoadRates {
   double GetByteRate() const { return read_bytes + written_bytes; }
 };
 
+void AddRates(const LoadCounters& previous, const LoadCounters& current, double seconds, LoadRates& rates);
+
 struct ServerRates {
   LoadRates rates;
   std::array<std::array<uint64_t, kLatencyBucketCount>, kLoadKindNames.size()> bucket_counts{};

@@ -149,6 +149,13 @@ Json ConvertToJson(const ServerRates& load) {
   return json;
 }
 
+Json ConvertToJson(const std::map<std::string, LoadRates>& rates_by_name, size_t row_limit, LoadOrder order) {
+  const auto get_rate = order == LoadOrder::kBytes ? &LoadRates::GetByteRate : &LoadRates::GetRequestRate;
+  std::vector<LoadRow<LoadRates>> rows;
+  for (const auto& [name, rates] : rates_by_name) rows.push_back({(rates.*get_rate)(), name, &rates});
+  return ListBusiest(std::move(rows), row_limit);
+}
+
 Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit, LoadOrder order) {
   const auto get_rate = order == LoadOrder::kBytes ? &LoadRates::GetByteRate : &LoadRates::GetRequestRate;
   const auto list_active = [&](const auto& rates_by_key, const auto& get_name) {

@@ -24,5 +24,7 @@ Json ConvertToJson(const ServerRates& load);
 enum class LoadOrder : uint8_t { kRequests, kBytes };
 // The total, every server, and the `row_limit` busiest volumes, clients, hosts and users.
 Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit, LoadOrder order = LoadOrder::kRequests);
+// The busiest rows, as in ConvertLoadToJson.
+Json ConvertToJson(const std::map<std::string, LoadRates>& rates_by_name, size_t row_limit, LoadOrder order);
 
 }  // namespace rowan

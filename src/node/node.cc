@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "cluster/job_reports.h"
 #include "cluster/missing_clock_reports.h"
 #include "cluster/topology_change.h"
 #include "node/directory_identity.h"
@@ -64,6 +65,7 @@ Task<Status> Node::Start() {
   tasks_.Spawn(FollowFeatureVersion());
   if (config_.self.kind == NodeKind::kGateway || config_.self.kind == NodeKind::kSite) {
     RegisterMissingClockHandlers(runtime_, rpc_server_);
+    RegisterJobReportHandlers(runtime_, rpc_server_);
   }
   switch (config_.self.kind) {
     case NodeKind::kMeta:

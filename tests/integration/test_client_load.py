@@ -52,14 +52,17 @@ def test_limited_host_gets_right_answers(shots_cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="other host names and users need root")
-def test_top_separates_the_hosts_and_users_of_one_certificate(shots_cluster, request):
+def test_top_separates_the_hosts_users_jobs_and_directories_of_one_certificate(shots_cluster, request):
     cluster = shots_cluster
     config = issue_certificate(cluster)
     for host_name, user_id, command in [("render-1", 60001, "echo frame > frame"), ("render-2", 60002, "touch log")]:
         cluster.command_prefix = ["unshare", "--uts", "sh", "-c", f'hostname {host_name} && exec "$@"', "sh"]
         mount = cluster.mount("shots", "--allow-other", config=config).path
-        mount.chmod(0o777)
-        load = subprocess.Popen(["sh", "-c", f"cd {mount} && while {command}; do :; done"], user=user_id)
+        directory = mount / "show" / host_name
+        directory.mkdir(parents=True)
+        directory.chmod(0o777)
+        load = subprocess.Popen(["sh", "-c", f"cd {directory} && while {command}; do :; done"], user=user_id,
+                                env={**os.environ, "ROWAN_JOB": f"job {user_id}"})
         request.addfinalizer(load.wait)
         request.addfinalizer(load.kill)
     cluster.command_prefix = ()
@@ -67,12 +70,15 @@ def test_top_separates_the_hosts_and_users_of_one_certificate(shots_cluster, req
     def sample_both_users():
         top = cluster.run_json("top", "--sort", "bytes", "--interval", 0.5)
         has_both_users = {"60001", "60002"} <= {row["name"] for row in top["users"]}
-        return has_both_users and top["total"]["writes_per_second"] and top
+        has_writes = all(any(row["writes_per_second"] for row in top[table]) for table in ("jobs", "directories"))
+        return has_both_users and has_writes and len(top["jobs"]) == 2 and top["total"]["writes_per_second"] and top
 
     top = wait_until(sample_both_users)
     assert [row["name"] for row in top["clients"]] == ["farm"]
     assert [row["name"] for row in top["hosts"]] == ["render-1", "render-2"]
     assert [row["name"] for row in top["users"] if row["writes_per_second"]] == ["60001"]
+    assert [row["name"] for row in top["jobs"]] == ["job 60001", "job 60002"]
+    assert [row["name"] for row in top["directories"] if row["writes_per_second"]] == ["shots:/show/render-1"]
 
 
 def count_rate_limit_waits(cluster):

@@ -7,6 +7,7 @@
 #include "cli/common/output.h"
 #include "cli/common/user_names.h"
 #include "monitor/dashboard.h"
+#include "monitor/load_details.h"
 #include "monitor/status_json.h"
 
 namespace rowan {
@@ -30,7 +31,7 @@ struct TopArguments {
 
 std::vector<std::string> FormatLoadRow(const std::string& name, const Json& load) {
   const auto format_count = [&](const char* key) { return fmt::format("{:.0f}", load[key].get<double>()); };
-  // A certificate's name may contain control characters, which must not reach the terminal.
+  // The name of a certificate, job or directory may contain control characters, which must not reach the terminal.
   const std::string quoted_name = fmt::format("{:?}", name);
   std::vector<std::string> row{quoted_name.size() == name.size() + 2 ? name : quoted_name,
                                format_count("reads_per_second"),
@@ -71,6 +72,10 @@ std::string FormatLoad(const ClusterSample& sample, const Json& load, size_t row
   add_rows(load["servers"]);
   add_header("VOLUME", /*has_latency=*/false);
   add_rows(load["volumes"]);
+  add_header("DIRECTORY", /*has_latency=*/false);
+  add_rows(load["directories"]);
+  add_header("JOB", /*has_latency=*/false);
+  add_rows(load["jobs"]);
   add_header("CLIENT", /*has_latency=*/false);
   add_rows(load["clients"]);
   add_header("HOST", /*has_latency=*/false);
@@ -110,7 +115,11 @@ Status RunTop(const GlobalOptions& options, const TopArguments& arguments) {
   do {
     admin->runtime().Run(admin->runtime().Sleep(arguments.interval));
     admin->runtime().Run(sampler->Update());
-    const Json load = ConvertLoadToJson(sampler->sample(), arguments.row_limit, order);
+    const LoadDetails details =
+        admin->runtime().Run(ReadLoadDetails(*admin->connection().rpc_client, *sampler, arguments.interval));
+    Json load = ConvertLoadToJson(sampler->sample(), arguments.row_limit, order);
+    load["directories"] = ConvertToJson(details.directories, arguments.row_limit, order);
+    load["jobs"] = ConvertToJson(details.jobs, arguments.row_limit, order);
     const std::string clear_screen = is_one_shot ? "" : "\x1b[H\x1b[J";
     PrintResult(options, load, clear_screen + FormatLoad(sampler->sample(), load, arguments.row_limit));
   } while (!is_one_shot);
@@ -143,7 +152,7 @@ Status RunDashboard(const GlobalOptions& options, const DashboardArguments& argu
 }  // namespace
 
 void AddMonitorCommands(Command& root) {
-  root.AddCommand("top", "Show the load by gateway, site, volume, client, host and user", RunTop);
+  root.AddCommand("top", "Show the load by gateway, site, volume, directory, job, client, host and user", RunTop);
   root.AddCommand("dashboard", "Serve the status page and the cluster's metrics over HTTP", RunDashboard);
 }
 

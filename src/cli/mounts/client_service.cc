@@ -11,6 +11,7 @@
 #include "cli/common/service.h"
 #include "cli/common/volume_reference.h"
 #include "cli/mounts/state_directory.h"
+#include "client/jobs/job_meter.h"
 #include "client/state/state_file.h"
 #include "fuse/supervisor/mount_supervisor.h"
 #include "fuse/supervisor/resource_limits.h"
@@ -108,6 +109,8 @@ class ClientRunner {
     if (service_.source_name == kAllVolumesSource && !state_directory_.empty()) {
       reservation.Spawn(ReserveStateSpace(connection->runtime->disk()));
     }
+    TaskGroup job_meter;
+    if (supervisor != nullptr) job_meter.Spawn(RunJobMeter(*connection->runtime, *pool));
     return connection->runtime->Run(RunWithClockReports(*pool, run(*connection->runtime, *pool)));
   }
 

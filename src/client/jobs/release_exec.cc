@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "client/jobs/job_meter.h"
 #include "client/jobs/job_supervisor.h"
 #include "client/jobs/job_tag.h"
 #include "client/jobs/mount_table.h"
@@ -83,6 +84,10 @@ Result<int> RunPinnedCommand(const ExecOptions& options) {
   }
   ROWAN_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenRelease(options.mount_point, options.release));
   ROWAN_RETURN_IF_ERROR(PinDescendants(directory, options.mount_point));
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): RunJob requires a process with one thread.
+  if (options.job && setenv(kJobVariableName, options.job->c_str(), /*replace=*/1) != 0) {
+    return MakeSystemError(errno, fmt::format("cannot set {}", kJobVariableName));
+  }
   std::shared_ptr<PinnedNamespace> pinned_namespace;
   const auto prepare = [&]() -> Status {
     ROWAN_RETURN_IF_ERROR(PinDescendants(directory, options.mount_point));

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "client/jobs/job_meter.h"
 #include "client/read/directory_prefetcher.h"
 #include "client/read/name_lease_policy.h"
 #include "client/read/read_cache.h"
@@ -279,6 +280,7 @@ Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) 
     Result<VersionedAnswer> response = co_await attempts.Call(request);
     Status error = response.status();
     if (response.ok()) {
+      RecordJobLoad(LoadKind::kQuery);
       // These errors describe no version of the view.
       const ErrorCode code = response->answer.code();
       const bool has_version = !IsRetryable(code) && (response->answer.ok() || response->version);
@@ -361,6 +363,7 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
     }
     if (error.ok()) {
       transfer.Finish(response->data.size());
+      RecordJobLoad(LoadKind::kRead, response->data.size());
       if (NeedsFloorSave(response->GetChangeVersion())) ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
       co_return response;
     }

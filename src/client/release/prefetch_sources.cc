@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/jobs/job_meter.h"
+
 namespace rowan {
 namespace {
 
@@ -85,6 +87,7 @@ Task<Result<BufferList>> PrefetchSources::Fetch(Address address, PrefetchRequest
   }
   if (is_complete) {
     transfer.Finish(data->size());
+    RecordJobLoad(LoadKind::kRead, data->size());
     if (timed_request) timed_request->RecordResponse(runtime_.Now());
     co_return data;
   }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/jobs/job_meter.h"
 #include "rpc/schema/session_limits.h"
 
 namespace rowan {
@@ -185,6 +186,7 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
   mutation.abandoned_creations.assign(state_.abandoned_creations.begin(),
                                       state_.abandoned_creations.lower_bound(mutation.sequence));
   ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await attempts.Call(request));
+  RecordJobLoad(request.GetDataSize() > 0 ? LoadKind::kWrite : LoadKind::kMetadataChange, request.GetDataSize());
   for (const uint64_t sequence : mutation.abandoned_creations) state_.abandoned_creations.erase(sequence);
   for (const uint64_t sequence : mutation.abandoned_sequences) state_.abandoned_sequences.erase(sequence);
   if (!mutation.abandoned_creations.empty()) record_.Store(state_);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "client/jobs/job_meter.h"
 #include "client/state/mutation_journal.h"
 
 namespace rowan {
@@ -145,6 +146,7 @@ void FuseConnection::Dispatch(std::span<char> message, bool is_interrupted) {
   // libfuse clears FATTR_FH in the message that it decodes, and a successor must find the original.
   if (header.opcode == FUSE_SETATTR) message = translation = bytes;
   const uint64_t previous_context = std::exchange(current_task_context, header.unique);
+  RecordJobCaller(header.unique, static_cast<pid_t>(header.pid));
   // The kernel's own requests, such as the write-back of mapped pages, have neither a process nor a user.
   const uint32_t user_id = header.pid == 0 && header.uid == 0 ? kUnknownUserId : header.uid;
   const uint32_t previous_user_id = std::exchange(current_task_user_id, user_id);

@@ -4,6 +4,7 @@
 #include "meta/shard/request_log.h"
 #include "meta/snapshots/composite_builder.h"
 #include "rpc/schema/clone.h"
+#include "rpc/schema/load_details.h"
 #include "rpc/schema/revision.h"
 #include "rpc/schema/transaction_support.h"
 
@@ -26,6 +27,18 @@ bool ChangesWholeVolume(const Request& request) {
   // No leased answer depends on a quota.
   if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest>) return request.block_size_bytes.has_value();
   return std::is_same_v<Request, DeleteShardVolumeRequest>;
+}
+
+Task<Result<std::vector<std::string>>> FindDirectoryPaths(Shard& shard, std::vector<InodeInView> inodes) {
+  if (inodes.size() > kMaxDirectoryPathCount) {
+    co_return MakeError(ErrorCode::kTooLarge, "{} inodes exceed {}", inodes.size(), kMaxDirectoryPathCount);
+  }
+  std::vector<std::string> paths(inodes.size());
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard.group().RunBatchReads(inodes.size(), [&](size_t index) {
+    paths[index] = shard.state().queries().FindDirectoryPath(inodes[index].view, inodes[index].inode);
+  }));
+  ROWAN_CO_RETURN_IF_ERROR(shard.CheckStorage());
+  co_return paths;
 }
 
 }  // namespace
@@ -104,6 +117,11 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleSpaceQuery<ScanUserUsageRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ListUserQuotasRequest>);
   server.Register(this, &ShardService::HandleListAuditRecords);
+  server.Register<FindDirectoryPathsRequest>(
+      [this](const PeerIdentity&, FindDirectoryPathsRequest request) -> Task<Result<std::vector<std::string>>> {
+        ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+        co_return co_await FindDirectoryPaths(shard_, std::move(request.inodes));
+      });
   server.Register<GetShardRevisionRequest>(
       [this](const PeerIdentity&, GetShardRevisionRequest request) -> Task<Result<uint64_t>> {
         ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));

@@ -44,6 +44,25 @@ struct LoadCounters {
   uint64_t error_count = 0;
 };
 
+inline void AddRequests(LoadKind kind, uint64_t request_count, uint64_t byte_count, LoadCounters& counters) {
+  if (kind == LoadKind::kRead) {
+    counters.read_count += request_count;
+    counters.read_bytes += byte_count;
+  } else if (kind == LoadKind::kWrite) {
+    counters.write_count += request_count;
+    counters.written_bytes += byte_count;
+  } else {
+    counters.metadata_count += request_count;
+  }
+}
+
+inline void AddCounters(const LoadCounters& part, LoadCounters& sum) {
+  for (const auto field : {&LoadCounters::read_count, &LoadCounters::read_bytes, &LoadCounters::write_count,
+                           &LoadCounters::written_bytes, &LoadCounters::metadata_count, &LoadCounters::error_count}) {
+    sum.*field += part.*field;
+  }
+}
+
 struct LoadReport {
   // Both since the node's boot. Another `start_time` means that the counters have restarted.
   Duration start_time{};

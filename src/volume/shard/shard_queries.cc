@@ -172,6 +172,26 @@ std::vector<InodeId> ShardQueries::ListAncestors(VolumeId id, InodeId directory)
   return ancestors;
 }
 
+std::string ShardQueries::FindDirectoryPath(View view, InodeId inode) {
+  constexpr size_t kMaxPathBytes = 4096;
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(view.volume);
+  if (!volume.ok()) return {};
+  VolumeMap& map = (*volume)->map;
+  const Version snapshot = view.snapshot && map.history().HasSnapshot(view.snapshot) ? view.snapshot : Version();
+  const Inode* record = FindVisibleInode(map, snapshot, snapshot ? RemoveBranchTag(inode) : inode);
+  if (record == nullptr) return {};
+  std::string path;
+  const InodeId top =
+      FindAncestor(map, snapshot, record->IsDirectory() ? record->id() : record->parent, [&](InodeId id) {
+        if (RemoveBranchTag(id) == kRootInode) return true;
+        path.insert(0, "/" + FindVisibleInode(map, snapshot, id)->name);
+        return path.size() > kMaxPathBytes;
+      });
+  if (!top) return {};
+  return RemoveBranchTag(top) != kRootInode ? "..." + path : path.empty() ? "/" : path;
+}
+
 Result<const HistoryState*> ShardQueries::FindDifferenceHistory(const ReadDifferenceRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
   ROWAN_RETURN_IF_ERROR(

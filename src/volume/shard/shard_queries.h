@@ -58,6 +58,8 @@ class ShardQueries {
   VersionedAnswer AnswerQuery(const ViewQuery& query);
   // From `directory` itself up to the root. Empty if it is no directory.
   std::vector<InodeId> ListAncestors(VolumeId id, InodeId directory);
+  // As in FindDirectoryPathsRequest.
+  std::string FindDirectoryPath(View view, InodeId inode);
   // The page examines at most `max_count` records.
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request, size_t max_count = SIZE_MAX);
   // Returns the state of the volume's history, if that has the snapshots of `request`.

@@ -92,5 +92,18 @@ TEST(MetricSetTest, EscapesLabelValues) {
               HasSubstr("# TYPE rowan_events_total counter\nrowan_events_total{name=\"a\\\"b\\\\c\\nd\"} 3\n"));
 }
 
+TEST(LoadTest, SamplesEstimateTheShareOfRequestsThatEndEachBurst) {
+  RequestSampler sampler;
+  TimePoint now(1h);
+  for (int burst = 0; burst < 1000; ++burst, now += 5ms) {
+    for (int index = 0; index < 100; ++index) sampler.Record({{.inode = InodeId(index < 80 ? 1 : 2)}}, now);
+  }
+  std::map<InodeId, uint64_t> counts;
+  for (const RequestSample& sample : sampler.ListSamples(now - 2s))
+    counts[sample.subject.inode] += sample.request_count;
+  EXPECT_EQ(counts[InodeId(1)] + counts[InodeId(2)], 40'000);
+  EXPECT_NEAR(counts[InodeId(2)], 8'000, 2'400);
+}
+
 }  // namespace
 }  // namespace rowan
