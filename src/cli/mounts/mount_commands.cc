@@ -154,7 +154,9 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
                          ParseMappableFiles(arguments.mappable_files, client_options.is_writer));
   client_options.uses_write_back = arguments.uses_write_back;
   mount.needs_sync_requests = arguments.uses_write_back && client_options.is_writer;
-  const auto serve = [&](PosixRuntime& runtime, const ClientConfig&, ServerPool& pool, SupervisorLink& supervisor) {
+  const auto serve = [&](PosixRuntime& runtime, const ClientConfig& config, ServerPool& pool,
+                         SupervisorLink& supervisor) {
+    mount.cluster_id = config.cluster_id;
     if (volume.snapshot_name.empty()) {
       return ServeLiveMount(runtime, pool, client_options, mount, supervisor);
     }

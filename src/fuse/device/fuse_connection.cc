@@ -22,6 +22,12 @@ T& GetTrailingStruct(const iovec& part) {
   return *reinterpret_cast<T*>(static_cast<char*>(part.iov_base) + part.iov_len - sizeof(T));
 }
 
+// Whether a successful reply begins with a fuse_entry_out.
+bool RepliesWithEntry(uint32_t opcode) {
+  return opcode == FUSE_LOOKUP || opcode == FUSE_CREATE || opcode == FUSE_MKNOD || opcode == FUSE_MKDIR ||
+         opcode == FUSE_SYMLINK || opcode == FUSE_LINK;
+}
+
 bool HasFatalSignal(uint64_t signals) { return (signals >> (SIGKILL - 1) & 1) != 0; }
 
 }  // namespace
@@ -106,8 +112,13 @@ void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
   const auto entry = requests_.extract(found);
   const Request& request = entry.mapped();
   if (const auto patch = std::exchange(patch_next_reply_, nullptr)) patch(parts.back());
+  const int error = static_cast<const fuse_out_header*>(parts[0].iov_base)->error;
+  if (error == 0 && RepliesWithEntry(request.header.opcode)) {
+    auto* const reply = static_cast<fuse_entry_out*>(parts.back().iov_base);
+    reply->generation = static_cast<uint32_t>(reply->generation + file_system_->GetSourceGeneration(reply->nodeid));
+  }
   if (!options_.is_read_only) {
-    removed_directories_.PrepareReply(request.message, static_cast<const fuse_out_header*>(parts[0].iov_base)->error,
+    removed_directories_.PrepareReply(request.message, error,
                                       {static_cast<char*>(parts.back().iov_base), parts.back().iov_len});
   }
   MutationJournal* const journal = file_system_->FindMutationJournal(request.header.nodeid);

@@ -37,6 +37,8 @@ class MountedFileSystem {
   virtual MutationJournal* FindMutationJournal(fuse_ino_t /*node*/) { return nullptr; }
   // The generation in the LOOKUP replies for `node`, to which RemovedDirectories adds its own.
   virtual uint32_t GetNodeGeneration(fuse_ino_t /*node*/) { return 0; }
+  // Is added to the generation in every reply for `node`, so that no file handle of another source matches it.
+  virtual uint32_t GetSourceGeneration(fuse_ino_t /*node*/) { return 0; }
   // Saves what a successor cannot inherit. The process exits afterwards.
   virtual Task<> PrepareHandover() { co_return; }
 };
@@ -120,7 +122,8 @@ class FuseConnection : public Kernel {
 
   // The generation that the kernel has for `node`, which a file handle must repeat.
   uint32_t GetNodeGeneration(uint64_t node) const {
-    return file_system_->GetNodeGeneration(node) + removed_directories_.GetGeneration(node);
+    return file_system_->GetSourceGeneration(node) + file_system_->GetNodeGeneration(node) +
+           removed_directories_.GetGeneration(node);
   }
   const absl::flat_hash_map<uint64_t, Request>& requests() const { return requests_; }
   const std::shared_ptr<fuse_session>& library() const { return library_; }

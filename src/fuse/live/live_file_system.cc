@@ -195,21 +195,25 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
   }
-  std::shared_ptr<void> pause;
-  if (const auto* entry = kernel_permissions_.Find(found->inode);
-      entry != nullptr && entry->is_unreachable && IsOpenForWriting(found->inode)) {
-    pause = co_await write_pauses_.PauseWrites(found->inode, caller.thread_id());
-    // A notification of the size would make the kernel discard the check's reply too.
-    std::ignore = co_await page_cache_.RefreshSize(found->inode);
-  }
   if (S_ISREG(found->mode)) mappable_files_.RecordName(found->inode, lookup.name);
-  // An answer may precede this request, and so a write through a cached handle.
-  if (S_ISREG(found->mode) && (IsPartial(*found) || page_cache_.IsCached(found->inode))) {
-    found = co_await page_cache_.PreparePartialReply(*found);
-  } else if (S_ISREG(found->mode)) {
-    co_await page_cache_.PrepareReply(*found);
+  co_return co_await ReplyWithFoundInode(request, *found);
+}
+
+Task<Status> LiveFileSystem::ReplyWithFoundInode(fuse_req_t request, Attributes found) {
+  std::shared_ptr<void> pause;
+  if (const auto* entry = kernel_permissions_.Find(found.inode);
+      entry != nullptr && entry->is_unreachable && IsOpenForWriting(found.inode)) {
+    pause = co_await write_pauses_.PauseWrites(found.inode, fuse_req_ctx(request)->pid);
+    // A notification of the size would make the kernel discard the check's reply too.
+    std::ignore = co_await page_cache_.RefreshSize(found.inode);
   }
-  co_return ReplyEntry(request, MakeEntry(*found, nodes_.GetNode(found->inode), 0));
+  // An answer may precede this request, and so a write through a cached handle.
+  if (S_ISREG(found.mode) && (IsPartial(found) || page_cache_.IsCached(found.inode))) {
+    found = co_await page_cache_.PreparePartialReply(found);
+  } else if (S_ISREG(found.mode)) {
+    co_await page_cache_.PrepareReply(found);
+  }
+  co_return ReplyEntry(request, MakeEntry(found, nodes_.GetNode(found.inode), 0));
 }
 
 // When the lookup of a cached name fails, the kernel takes the name for removed: it detaches the mounts at and below it

@@ -87,6 +87,10 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> MutateAndReplyEntry(fuse_req_t request, Operation operation);
 
   // Names and attributes: live_file_system.cc.
+  // The last step of a LOOKUP, after KernelPermissions::PrepareReply.
+  Task<Status> ReplyWithFoundInode(fuse_req_t request, Attributes found);
+  // In file_handles.cc. `name` is "." or "..".
+  Task<Status> LookUpHandle(fuse_req_t request, InodeId inode, std::string name);
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
   Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;

@@ -104,7 +104,9 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
   page_limit_record.Store(page_limit);
-  DeviceConnection connection(runtime, supervisor, {options, LiveFileSystem::kCapabilities, page_limit});
+  // The node ids of a mount of all volumes depend on the order in which it has met them.
+  const unsigned capabilities = LiveFileSystem::kCapabilities | (options.has_all_volumes ? 0 : FUSE_CAP_EXPORT_SUPPORT);
+  DeviceConnection connection(runtime, supervisor, {options, capabilities, page_limit});
   ROWAN_CO_RETURN_IF_ERROR(connection.CheckInheritedConnection());
   client_options.refreshes_grant = supervisor.is_taking_over();
   RoutingFileSystem file_system(connection, pool, options, std::move(client_options));

@@ -25,6 +25,7 @@ struct LiveMountOptions : MountOptions {
   bool uses_kernel_cache = false;
   // The names of the files that allow MAP_SHARED: see MappableFiles.
   std::vector<std::string> mappable_patterns;
+  ClusterId cluster_id;         // For file handles.
   bool can_hold_leases = true;  // ServeLiveMount sets it from the pool's options.
 };
 

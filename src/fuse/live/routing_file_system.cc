@@ -53,7 +53,20 @@ void RoutingFileSystem::ForwardNewName(fuse_req_t request, fuse_ino_t directory,
   if (!RefuseViewName(request, name)) Forward<kHandler, Use::kChange>(request, directory, name, arguments...);
 }
 
+// Only the usual node of a live inode means the same in every mount. An InodeProbe must reach only cached inodes.
+void RoutingFileSystem::ForwardHandleLookup(fuse_req_t request, fuse_ino_t node, const char* name) {
+  RoutingFileSystem& self = FromRequest(request);
+  if (node == 0 || node >= kFirstBranchInode.value() || self.has_volume_list_ ||
+      self.connection_.IsRefreshThread(fuse_req_ctx(request)->pid)) {
+    fuse_reply_err(request, ESTALE);
+  } else if (auto* const owner = static_cast<LiveFileSystem*>(self.SelectOwner(request, node, Use::kSearch))) {
+    self.connection_.StartHandler(request, RequestKind::kQuery, owner->LookUpHandle(request, InodeId(node), name));
+  }
+}
+
 void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  if (name == std::string_view(".") || name == std::string_view(".."))
+    return ForwardHandleLookup(request, directory, name);
   RoutingFileSystem& self = FromRequest(request);
   const fuse_ino_t node = directory;
   FileSystem* const owner = self.SelectOwner(request, directory, Use::kSearch);
@@ -244,7 +257,7 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
 VolumeTable::Volume* RoutingFileSystem::FindVolume(fuse_ino_t node) {
   const bool is_virtual = SnapshotFileSystem::OwnsNode(node) || (has_volume_list_ && node == FUSE_ROOT_ID);
   if (NodeMap::IsViewNode(node) && volumes_.FindView(node) == nullptr) return nullptr;
-  return is_virtual ? nullptr : &volumes_.GetVolume(node);
+  return is_virtual || !volumes_.HasVolume(node) ? nullptr : &volumes_.GetVolume(node);
 }
 
 // INIT and DESTROY have node 0.
@@ -258,6 +271,14 @@ uint32_t RoutingFileSystem::GetNodeGeneration(fuse_ino_t node) {
   return volume != nullptr && node == volume->GetNodeMap().GetNode(volume->state.mounted_directory)
              ? volume->state.root_generation
              : 0;
+}
+
+// The kernel's root always has generation 0. The slot of a view serves one transaction after another.
+uint32_t RoutingFileSystem::GetSourceGeneration(fuse_ino_t node) {
+  const VolumeTable::Volume* const volume = node > FUSE_ROOT_ID ? FindVolume(node) : nullptr;
+  if (volume == nullptr) return 0;
+  const ViewTable::View* const view = volumes_.FindView(node);
+  return volume->state.source_generation + (view != nullptr ? static_cast<uint32_t>(view->state.id.value()) : 0);
 }
 
 int RoutingFileSystem::CheckTransactionAccess(fuse_req_t request, VolumeTable::Volume& volume, fuse_ino_t node,

@@ -20,6 +20,7 @@ class RoutingFileSystem final : public MountedFileSystem {
   fuse_lowlevel_ops GetOperations() const override;
   MutationJournal* FindMutationJournal(fuse_ino_t node) override;
   uint32_t GetNodeGeneration(fuse_ino_t node) override;
+  uint32_t GetSourceGeneration(fuse_ino_t node) override;
   Task<> PrepareHandover() override { return volumes_.PrepareHandover(); }
 
   VolumeTable& volumes() { return volumes_; }
@@ -43,6 +44,8 @@ class RoutingFileSystem final : public MountedFileSystem {
   // As Forward, for the requests that DeferredCalls runs.
   template <auto kHandler, typename... Arguments>
   static void ForwardNameChange(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  // For the names "." and "..", by which the kernel resolves a file handle.
+  static void ForwardHandleLookup(fuse_req_t request, fuse_ino_t node, const char* name);
   static void ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name);
   // As Forward, for a request that creates `name`.
   template <auto kHandler, typename... Arguments>

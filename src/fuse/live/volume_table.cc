@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "client/read/granted_paths.h"
 #include "fuse/immutable/snapshot_file_system.h"
@@ -170,6 +171,10 @@ Task<Status> VolumeTable::CheckClient(Volume& volume, VolumeClient& client) {
   }
   if (!volume.state.is_attached) {
     ROWAN_CO_ASSIGN_OR_RETURN(volume.state.mounted_directory, co_await FindMountedDirectory(client, options_));
+    // A volume never reuses an inode number, but the node ids also depend on the mounted directory.
+    const std::string source = fmt::format("{} {} {}", options_.cluster_id.value(), client.volume().id.value(),
+                                           volume.state.mounted_directory.value());
+    volume.state.source_generation = static_cast<uint32_t>(ComputeChecksum(source));
   }
   co_return Status{};
 }

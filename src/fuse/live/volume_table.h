@@ -32,6 +32,8 @@ class VolumeTable {
     // The name by which a lookup has returned the volume during an outage, until a server confirms it.
     std::string unconfirmed_name;
     uint32_t root_generation = 0;  // In the kernel's sense.
+    // As in MountedFileSystem. It stays 0 in a mount that version 0.4 has made, whose kernel has inodes with that.
+    uint32_t source_generation = 0;
   };
 
   struct Volume {
@@ -67,6 +69,8 @@ class VolumeTable {
   // Commits the queued writes and closes the sessions, after the kernel connection has ended.
   Task<Status> Shutdown();
 
+  // False for the node of some file handles that another mount has made.
+  bool HasVolume(fuse_ino_t node) { return volumes_.contains(GetIndex(node)); }
   // `node` must be one that the mount has given to the kernel.
   Volume& GetVolume(fuse_ino_t node) { return volumes_.at(GetIndex(node)); }
   // Null unless `node` is in the view of a transaction, and the kernel may still have it.
