@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "admin/connection.h"
+#include "client/read/granted_paths.h"
 #include "client/tree/tree_ioctl.h"
 #include "runtime/file_descriptor.h"
 
@@ -78,7 +79,8 @@ class VolumeDirectory final : public TreeDirectory {
       return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no directories",
                        volume.volume_name);
     }
-    ROWAN_ASSIGN_OR_RETURN(const Attributes directory, runtime.Run(session->client->reader().ResolvePath(path)));
+    ROWAN_ASSIGN_OR_RETURN(const Attributes directory,
+                           runtime.Run(ResolveGrantedPath(session->client->reader(), session->client->volume(), path)));
     if (!S_ISDIR(directory.mode)) return MakeError(ErrorCode::kNotDirectory, "path {:?} is not a directory", path);
     return std::unique_ptr<TreeDirectory>(std::make_unique<VolumeDirectory>(std::move(session), directory.inode));
   }

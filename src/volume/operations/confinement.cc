@@ -59,13 +59,22 @@ class QueryRules {
     return answer;
   }
 
-  // Only the free space, which `statfs` needs.
-  Result<Answer> operator()(const GetUsageQuery& /*query*/) {
-    ROWAN_ASSIGN_OR_RETURN(const Answer answer, answer_query_());
-    const auto& usage = std::get<VolumeUsage>(answer);
-    if (usage.quota_bytes == 0) return Answer(VolumeUsage());
-    const uint64_t free_bytes = usage.quota_bytes - std::min(usage.used_bytes, usage.quota_bytes);
-    return Answer(VolumeUsage{.used_bytes = 1, .quota_bytes = free_bytes + 1});  // A quota of 0 would be unlimited.
+  // The totals of a quota inside the tree, and otherwise only the free space.
+  Result<Answer> operator()(const GetUsageQuery& query) {
+    ROWAN_ASSIGN_OR_RETURN(Answer answer, query.inode ? AnswerAbout(query.inode) : answer_query_());
+    auto& usage = std::get<VolumeUsage>(answer);
+    usage.session_count = usage.snapshot_count = 0;
+    if (query.inode && !IsPast(query.inode) && HasQuotaInTree(query.inode)) return answer;
+    VolumeUsage free_space{.outer_room_bytes = usage.outer_room_bytes};
+    if (usage.quota_bytes != 0) {
+      free_space.outer_room_bytes = std::min(usage.quota_bytes - std::min(usage.used_bytes, usage.quota_bytes),
+                                             usage.outer_room_bytes.value_or(UINT64_MAX));
+    }
+    return Answer(free_space);
+  }
+
+  Result<Answer> operator()(const GetDirectoryUsageQuery& query) {
+    return tree_.snapshot() ? MakeRefusal("the usage of a snapshot") : AnswerAbout(query.directory);
   }
 
   Result<Answer> operator()(const ListSnapshotsQuery& query) {
@@ -92,6 +101,13 @@ class QueryRules {
 
  private:
   bool IsPast(InodeId inode) const { return tree_.snapshot() || GetBranchTag(inode); }
+  bool HasQuotaInTree(InodeId id) {
+    VolumeMap& map = tree_.volume().map;
+    const Inode* inode = FindVisibleInode(map, Version(), id);
+    if (inode == nullptr) return false;
+    const auto has_quota = [&](InodeId directory) { return map.GetVisibleInode(directory).quota_bytes != 0; };
+    return tree_.Contains(FindAncestor(map, Version(), inode->IsDirectory() ? id : inode->parent, has_quota));
+  }
   Result<Answer> AnswerAbout(InodeId inode) {
     ROWAN_RETURN_IF_ERROR(tree_.CheckContains(inode));
     return answer_query_();

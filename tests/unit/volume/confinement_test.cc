@@ -51,7 +51,7 @@ class ConfinementTest : public testing::Test {
     return {GetAttributesQuery{inode},      LookupQuery{inode, "contract"}, ReadDirectoryQuery{inode},
             ReadSymlinkQuery{inode},        GetXattrQuery{inode, "user.a"}, ListXattrsQuery{inode},
             GetExtentsQuery{inode, {0, 1}}, FindDataQuery{inode, {0, 1}},   TestLockQuery{inode},
-            WatchInodeQuery{inode}};
+            WatchInodeQuery{inode},         GetDirectoryUsageQuery{inode}};
   }
   // Each uses `file` or `directory`, and otherwise only inodes of the tree.
   std::vector<Operation> ListOperations(InodeId directory, InodeId file) {
@@ -139,6 +139,17 @@ TEST_F(ConfinementTest, RequestsAboutTheWholeVolumeAreRefusedOrReduced) {
   EXPECT_EQ(view.RunQuery(ListSnapshotsQuery{.lists_deleted = true}).code(), kPermissionDenied);
   EXPECT_EQ(view.RunQuery(WatchInodeQuery{.inode = frame_, .is_shared = true}).code(), kPermissionDenied);
   EXPECT_TRUE(HaveEqualEncodings(*view.RunQuery(GetUsageQuery()), VolumeUsage()));
+}
+
+TEST_F(ConfinementTest, UsageIsShownOnlyForDirectoriesAndQuotasInside) {
+  WriteFile(show_, "script");
+  Run(SetDirectoryQuota{show_, 10'000});
+  const TestView view = GetConfinedView();
+  EXPECT_TRUE(HaveEqualEncodings(*view.RunQuery(GetUsageQuery{frame_}), VolumeUsage{.outer_room_bytes = 7000}));
+  Run(SetDirectoryQuota{shot_, 5000});
+  EXPECT_EQ(view.RunQuery(GetUsageQuery{frame_})->used_bytes, 2000);
+  EXPECT_EQ(view.RunQuery(GetDirectoryUsageQuery{shot_})->total.file_count, 2);
+  EXPECT_EQ(MutateConfined(SetDirectoryQuota{shot_, 0}).code(), kPermissionDenied);
 }
 
 TEST_F(ConfinementTest, DirectoryThatMovesOutTakesItsFilesAlongButLocksAndMarksCanEnd) {
