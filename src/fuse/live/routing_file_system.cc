@@ -65,8 +65,9 @@ void RoutingFileSystem::ForwardHandleLookup(fuse_req_t request, fuse_ino_t node,
 }
 
 void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
-  if (name == std::string_view(".") || name == std::string_view(".."))
+  if (name == std::string_view(".") || name == std::string_view("..")) {
     return ForwardHandleLookup(request, directory, name);
+  }
   RoutingFileSystem& self = FromRequest(request);
   const fuse_ino_t node = directory;
   FileSystem* const owner = self.SelectOwner(request, directory, Use::kSearch);

@@ -99,8 +99,9 @@ TEST(LoadTest, SamplesEstimateTheShareOfRequestsThatEndEachBurst) {
     for (int index = 0; index < 100; ++index) sampler.Record({{.inode = InodeId(index < 80 ? 1 : 2)}}, now);
   }
   std::map<InodeId, uint64_t> counts;
-  for (const RequestSample& sample : sampler.ListSamples(now - 2s))
+  for (const RequestSample& sample : sampler.ListSamples(now - 2s)) {
     counts[sample.subject.inode] += sample.request_count;
+  }
   EXPECT_EQ(counts[InodeId(1)] + counts[InodeId(2)], 40'000);
   EXPECT_NEAR(counts[InodeId(2)], 8'000, 2'400);
 }
