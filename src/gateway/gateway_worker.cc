@@ -37,6 +37,10 @@ Status CheckMutationSize(const MutateRequest& request) {
   if (const size_t count = request.lease_return.keys.size(); count > kMaxReturnedKeyCount) {
     return MakeError(ErrorCode::kTooLarge, "{} returned lease keys exceed {}", count, kMaxReturnedKeyCount);
   }
+  if (const size_t size = request.mutation.expected_rename_target.size(); size > kMaxNameBytes) {
+    return MakeError(ErrorCode::kNameTooLong, "expected_rename_target has {} bytes, but the limit is {}", size,
+                     kMaxNameBytes);
+  }
   if (std::holds_alternative<WriteData>(request.mutation.operation)) {
     const size_t size = request.GetDataSize();
     if (size > 0 && size <= kMaxIoBytes) {
@@ -277,10 +281,19 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
     mutation.privilege = Privilege::kAnyUserButRoot;
   }
   if (mutation.privilege > Privilege::kNobody) mutation.privilege = Privilege::kNobody;
-  // Leased answers would bypass CheckSquashedQuery.
-  if (route.is_root_squashed) mutation.requests_leases = false;
   ConfineMutation(mutation, route.tree != nullptr ? route.tree->key.root : InodeId());
-  co_return co_await route.link->writes.Apply(peer, std::move(request));
+  const View view{mutation.volume};
+  const LeaseClaim claim = request.claim;
+  ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await route.link->writes.Apply(peer, std::move(request)));
+  if (!route.is_root_squashed) co_return result;
+  // The mutation proves no access: a repeated one gets its first result, but current answers.
+  for (LeasedAnswer& answer : std::exchange(result.leased_answers, {})) {
+    const QueryRequest query{{view, result.version, answer.query}, claim};
+    if ((co_await CheckSquashedQuery(route.link->validator, GetAnswerCache(route), query)).ok()) {
+      result.leased_answers.push_back(std::move(answer));
+    }
+  }
+  co_return result;
 }
 
 Task<Result<Version>> GatewayWorker::HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request) {

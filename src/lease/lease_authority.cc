@@ -30,11 +30,11 @@ std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys 
 }
 
 std::optional<LeaseGrant> LeaseAuthority::GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume,
-                                                           std::optional<TimePoint> settled_time) {
+                                                           std::optional<TimePoint> settled_time,
+                                                           bool allows_contended_entry) {
   const auto is_grantable = [&](LeaseKey key) {
     if (settled_time && GetChangeTime(key, volume) >= *settled_time) return false;
-    const KeyHistory& history = GetHistory(key);
-    return !unapplied_key_counts_.contains(key) && history.revocation_time < runtime_.Now() - GetQuietPeriod(history);
+    return !unapplied_key_counts_.contains(key) && ((allows_contended_entry && key == keys.entry) || !IsContended(key));
   };
   if (!keys.subject || !MayGrant() || !is_grantable(keys.subject) || (keys.entry && !is_grantable(keys.entry))) {
     return std::nullopt;
@@ -104,7 +104,7 @@ void LeaseAuthority::SetKeys(UnappliedChange& change, std::vector<LeaseKey> keys
 
 std::vector<RevocationRounds::SharedRound> LeaseAuthority::StartRevocations(std::span<const LeaseKey> keys) {
   for (const LeaseKey key : keys) {
-    if (grantor_.Revoke(key)) MarkRevoked(key);
+    if (grantor_.Revoke(key)) MarkContended(key);
   }
   std::vector<RevocationRounds::SharedRound> pending = rounds().ListRounds(keys);
   if (!pending.empty()) MarkChanged(keys);
@@ -150,7 +150,12 @@ void LeaseAuthority::MarkApplied(UnappliedChange& change) {
   }
 }
 
-void LeaseAuthority::MarkRevoked(LeaseKey key) {
+bool LeaseAuthority::IsContended(LeaseKey key) {
+  const KeyHistory& history = GetHistory(key);
+  return history.revocation_time >= runtime_.Now() - GetQuietPeriod(history);
+}
+
+void LeaseAuthority::MarkContended(LeaseKey key) {
   KeyHistory& history = GetHistory(key);
   const TimePoint now = runtime_.Now();
   const bool is_repeated = std::exchange(history.revocation_time, now) > now - 2 * options_.quiet_period;

@@ -40,9 +40,13 @@ class LeaseAuthority {
                                   std::optional<TimePoint> settled_time = {});
   // As Grant, but the keys need not be quiet, because the caller expects no revocation: the holder has changed them
   // itself and returns them with its next change, their writer has finished, or writes leave them alone. They must not
-  // have been revoked lately, as they are where several hosts take turns.
+  // be contended, except for the entry with `allows_contended_entry`.
   std::optional<LeaseGrant> GrantAfterChange(LeaseHolderId holder, LeaseKeys keys, VolumeId volume = {},
-                                             std::optional<TimePoint> settled_time = {});
+                                             std::optional<TimePoint> settled_time = {},
+                                             bool allows_contended_entry = false);
+  // A key is contended for a quiet period after each revocation, as where several hosts take turns, and after this.
+  void MarkContended(LeaseKey key);
+  bool IsContended(LeaseKey key);
   // Grants GetTreeKey, without which an answer under a path grant gets no lease. The arguments are as for Grant.
   std::optional<LeaseGrant> GrantTree(LeaseHolderId holder, VolumeId volume, InodeId root,
                                       std::optional<TimePoint> settled_time);
@@ -148,7 +152,6 @@ class LeaseAuthority {
   }
   bool IsQuiet(LeaseKey key, VolumeId volume, TimePoint settled_time);
   TimePoint GetChangeTime(LeaseKey key, VolumeId volume);
-  void MarkRevoked(LeaseKey key);
   void MarkChanged(std::span<const LeaseKey> keys);
   void MarkVolumeChanged(VolumeId volume);
   // The lowest bit of a key is no part of its hash.

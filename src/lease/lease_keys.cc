@@ -49,14 +49,17 @@ LeaseKeys GetLookupKeys(VolumeId volume, const LookupQuery& lookup, const Result
   if (lookup.name == "." || lookup.name == "..") {
     return {};
   }
-  if (!answer.ok()) {
-    return {answer.code() == ErrorCode::kNotFound ? MakeKey(volume, lookup.directory, kContent) : LeaseKey()};
+  const LeaseKey entry_key = MakeKey(volume, lookup.directory, lookup.name);
+  const bool accepts_changes = is_file_changing && lookup.accepts_partial_file;
+  if (answer.code() == ErrorCode::kNotFound) {
+    return accepts_changes ? LeaseKeys{MakeKey(volume, lookup.directory, kPermissions), entry_key}
+                           : LeaseKeys{MakeKey(volume, lookup.directory, kContent)};
   }
+  if (!answer.ok()) return {};
   const Attributes& child = std::get<Attributes>(*answer);
-  const bool is_partial =
-      S_ISDIR(child.mode) ? lookup.is_for_traversal : is_file_changing && lookup.accepts_partial_file;
+  const bool is_partial = S_ISDIR(child.mode) ? lookup.is_for_traversal : accepts_changes;
   return {IsLeasable(answer) ? MakeKey(volume, child.inode, is_partial ? kPermissions : kContent) : LeaseKey(),
-          MakeKey(volume, lookup.directory, lookup.name)};
+          entry_key};
 }
 
 }  // namespace
@@ -64,6 +67,8 @@ LeaseKeys GetLookupKeys(VolumeId volume, const LookupQuery& lookup, const Result
 LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kContent); }
 
 LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kPermissions); }
+
+LeaseKey GetNamesKey(VolumeId volume, InodeId directory) { return MakeKey(volume, directory, kNames); }
 
 // The lowest bit stays set, so no watch has kAllLeaseKeys.
 LeaseKey GetWatchKey(LeaseKey key, SessionId session) {
@@ -83,7 +88,7 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bo
   if (query.view.snapshot) return {};
   if (const auto* listing = std::get_if<ReadDirectoryQuery>(&query.query); listing && listing->is_for_absence) {
     const bool is_complete = answer.ok() && std::get<DirectoryPage>(*answer).is_last;
-    return {is_complete ? MakeKey(volume, listing->directory, kNames) : LeaseKey()};
+    return {is_complete ? GetNamesKey(volume, listing->directory) : LeaseKey()};
   }
   const QueryProperties properties = GetProperties(query.query);
   if (properties.lease == AnswerLease::kEntry) {
@@ -140,12 +145,17 @@ ReadDirectoryQuery MakeNamesQuery(InodeId directory) {
           .is_for_absence = true};
 }
 
+bool HasFollowUpQueries(const Operation& operation) {
+  const auto* write = std::get_if<WriteData>(&operation);
+  return write != nullptr ? write->is_append : GetProperties(operation).follow_up_leases == FollowUpLeases::kRequested;
+}
+
 std::vector<Query> ListFollowUpQueries(const Mutation& mutation, const MutationResult& result) {
   const Operation& operation = mutation.operation;
   const bool accepts_partial_files = mutation.accepts_partial_files;
   const OperationProperties properties = GetProperties(operation);
   std::vector<Query> queries;
-  if (properties.follow_up_leases == FollowUpLeases::kNone) return queries;
+  if (!HasFollowUpQueries(operation)) return queries;
   InodeId previous_inode;
   for (const OperationTarget& target : properties.targets) {
     if (std::exchange(previous_inode, target.inode) != target.inode) {
@@ -156,6 +166,9 @@ std::vector<Query> ListFollowUpQueries(const Mutation& mutation, const MutationR
     const bool is_directory = S_ISDIR(create->mode);
     if (is_directory || create->is_open_for_writing) queries.emplace_back(GetAttributesQuery{result.attributes->inode});
     if (is_directory || accepts_partial_files) queries.emplace_back(MakePathLookup(create->directory, create->name));
+    if (!mutation.expected_rename_target.empty()) {
+      queries.emplace_back(MakePathLookup(create->directory, mutation.expected_rename_target));
+    }
     if (const std::optional<bool> includes_content = mutation.watch_includes_content) {
       queries.emplace_back(
           WatchInodeQuery{result.attributes->inode, mutation.session, *includes_content, /*is_shared=*/true});

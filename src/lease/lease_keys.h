@@ -17,6 +17,7 @@ using ChildFinder = absl::FunctionRef<InodeId(VolumeId, const LookupQuery&)>;
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode);
 LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode);
+LeaseKey GetNamesKey(VolumeId volume, InodeId directory);
 // The key of the session's watch on a content or permissions key. Applied to that watch's key, it returns `key`.
 LeaseKey GetWatchKey(LeaseKey key, SessionId session);
 // The key that all sessions share for their watches on `key`. Applied to that key, it returns `key`.
@@ -31,7 +32,8 @@ inline bool IsTreeKey(LeaseKey key) { return key && key.value() % 2 == 0; }
 // The key whose changes revoke the watch of `query`.
 LeaseKey GetWatchedKey(VolumeId volume, const WatchInodeQuery& query);
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a
-// partial answer depends only on the permissions of the file that it has found.
+// partial answer depends only on its entry and on the permissions of the file that it has found, or else of the
+// directory.
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing);
 // Appends all keys of `inode`, except those of its entries.
 void AppendInodeKeys(VolumeId volume, InodeId inode, std::vector<LeaseKey>& keys);
@@ -43,6 +45,8 @@ void AppendNameKeys(const Mutation& mutation, std::vector<LeaseKey>& keys);
 InodeId FindDirectoryOfNewName(const Operation& operation);
 // While its answer is leased, the directory has no other names. The entries themselves may be outdated.
 ReadDirectoryQuery MakeNamesQuery(InodeId directory);
+// Whether a mount may ask for leases with the result of `operation`.
+bool HasFollowUpQueries(const Operation& operation);
 // The queries that a mount sends right after `mutation`, or before the next one like it.
 std::vector<Query> ListFollowUpQueries(const Mutation& mutation, const MutationResult& result);
 

@@ -8,7 +8,7 @@
 
 #include "client/jobs/job_meter.h"
 #include "client/read/directory_prefetcher.h"
-#include "client/read/name_lease_policy.h"
+#include "client/read/follow_up_policy.h"
 #include "client/read/read_cache.h"
 #include "lease/answer_cache.h"
 #include "lease/lease_keys.h"
@@ -53,7 +53,7 @@ struct ViewReader::LeasedState {
         std::ranges::count(page->entries, lookup.name, &DirectoryEntry::name) > 0) {
       return false;
     }
-    name_leases.RecordHit(lookup.directory);
+    follow_ups.RecordNameLeaseHit(lookup.directory);
     return true;
   }
 
@@ -95,8 +95,15 @@ struct ViewReader::LeasedState {
     return ticket.has_value();
   }
 
+  // For each answer that a program has asked for, whether it was leased or not.
+  void RecordAnswer(const Query& query, const Result<Answer>& answer) {
+    directories.RecordAnswer(query, answer);
+    follow_ups.RecordQuery(query);
+  }
+
   void RecordResponse(VolumeId volume, const Query& query, const VersionedAnswer& response, bool is_prefetch) {
     const bool is_leased = CacheAnswer(volume, query, response);
+    if (!is_prefetch) RecordAnswer(query, response.answer);
     const auto* listing = std::get_if<ReadDirectoryQuery>(&query);
     const auto* page = response.answer.ok() ? std::get_if<DirectoryPage>(&*response.answer) : nullptr;
     if (listing && page && FindAttributes(leases.BeginRead(), volume, {listing->directory})) {
@@ -104,7 +111,6 @@ struct ViewReader::LeasedState {
     }
     const auto* lookup = std::get_if<LookupQuery>(&query);
     if (lookup == nullptr || is_prefetch || (response.answer.ok() && !is_leased)) return;
-    directories.RecordAnswer(query, response.answer);
     if (const auto parent = FindAttributes(leases.BeginRead(), volume, {lookup->directory})) {
       directories.RecordMiss(parent->first, *lookup, response.answer.ok());
     } else {
@@ -116,7 +122,7 @@ struct ViewReader::LeasedState {
   AnswerCache answers;
   ReadCache blocks;
   DirectoryPrefetcher directories;
-  NameLeasePolicy name_leases;
+  FollowUpPolicy follow_ups;
   std::map<uint64_t, bool> opening_creations;  // `uses_content` of RunOpeningCreation, by current_task_context.
   uint64_t& hit_count;
 };
@@ -229,11 +235,8 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   request.claim = leased_->leases.BeginRead();
   if (!request.claim.accepts_grants || !pool_.options().uses_leases) return;
   Mutation& mutation = request.mutation;
-  mutation.requests_leases =
-      requests_writer_leases_ && GetProperties(mutation.operation).follow_up_leases == FollowUpLeases::kRequested;
-  mutation.accepts_partial_files = mutation.requests_leases;
-  mutation.requests_name_lease =
-      mutation.requests_leases && leased_->name_leases.ShouldRequestLease(mutation.operation);
+  if (requests_writer_leases_) leased_->follow_ups.RequestLeases(mutation);
+  if (pool_.feature_version() < kFeatureVersion5) mutation.expected_rename_target.clear();
   // The leases that come with the result cover a write-only handle, but a file with a write lease gets none.
   if (const auto creation = leased_->opening_creations.find(current_task_context);
       creation != leased_->opening_creations.end() && (creation->second || mutation.requests_write_lease) &&
@@ -249,7 +252,8 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   std::vector<LeaseKey> keys;
   AppendChangedKeys(mutation, find_child, keys);
   // The lease that came with the file's creation has served its purpose, and would delay other hosts' changes.
-  if (const auto* close = std::get_if<CloseFile>(&mutation.operation)) {
+  if (const auto* close = std::get_if<CloseFile>(&mutation.operation);
+      close != nullptr && !leased_->follow_ups.IsLog(close->inode)) {
     keys.push_back(GetContentKey(view_.volume, close->inode));
   }
   // A grantor also counts the grants that this host has refused, and revoking one would end the writer leases.
@@ -262,14 +266,14 @@ void ViewReader::RecordMutation(const Operation& operation, const MutationResult
   for (const auto& [query, response] : result.leased_answers) leased_->CacheAnswer(view_.volume, query, response);
   if (!requests_writer_leases_) return;
   leased_->directories.RecordMutation(operation, result);
-  leased_->name_leases.RecordMutation(operation, result);
+  leased_->follow_ups.RecordMutation(operation, result);
 }
 
 Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
   if (auto answer = leased_ ? leased_->AnswerLocally(claim, view_.volume, query) : std::nullopt) {
     ++leased_->hit_count;
-    if (!is_prefetch) leased_->directories.RecordAnswer(query, *answer);
+    if (!is_prefetch) leased_->RecordAnswer(query, *answer);
     co_return *std::move(answer);
   }
   QueryRequest request{{.view = view_, .query = std::move(query)}, claim};

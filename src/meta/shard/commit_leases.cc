@@ -100,16 +100,29 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
     const Mutation& mutation = mutations[index];
     Result<MutationResult>& result = response.mutation_results[index];
     if (!mutation.requests_leases || !result.ok()) continue;
+    // Another host has changed the directory within this host's last round trip, and would revoke a lease at once.
+    if (const OperationTargets targets = GetProperties(mutation.operation).targets;
+        result->previous_directory_version > mutation.floor && !targets.empty()) {
+      leases.MarkContended(GetContentKey(mutation.volume, targets.front().inode));
+    }
     for (Query& follow_up : ListFollowUpQueries(mutation, *result)) {
+      const auto* listing = std::get_if<ReadDirectoryQuery>(&follow_up);
+      const LeaseKey names_key = listing != nullptr ? GetNamesKey(mutation.volume, listing->directory) : LeaseKey();
+      if (names_key && leases.IsContended(names_key)) continue;
       ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
       VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
       if (!shard.CheckStorage().ok()) return;
+      // A later mutation of the commit has removed the name, whose absence nobody will ask for.
+      const auto* lookup = std::get_if<LookupQuery>(&query.query);
+      if (lookup != nullptr && !answer.answer.ok() && lookup->name != mutation.expected_rename_target) continue;
       if (const auto* watch = std::get_if<WatchInodeQuery>(&query.query)) {
         if (answer.answer.ok()) answer.lease = leases.GrantWatch(holder, mutation.volume, *watch);
       } else {
         const LeaseKeys keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
         answer.lease = leases.GrantAfterChange(holder, keys, mutation.volume);
       }
+      // The directory is large or others add names too. Each of its hosts would make the leader list it in vain.
+      if (names_key && !answer.lease) leases.MarkContended(names_key);
       if (answer.lease) result->leased_answers.push_back({std::move(query.query), std::move(answer)});
     }
   }

@@ -7,12 +7,12 @@
 namespace rowan {
 namespace {
 
-constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
 constexpr size_t kPrefetchDistance = 8;
 
-// Files are often read right after they were written, so they need no quiet period. A streamed file is leased whole,
-// because a host reads ahead only under a lease. The lookup of any other gets a lease on its name and permissions,
-// which answers several later requests of the same system call.
+// Files are often read right after they were written, so they need no quiet period. A finished file is leased whole,
+// even under a name that keeps being replaced: its readers would otherwise take watches, for which the replacement
+// waits too. The lookup of any other gets a lease on its name and permissions, which answers several later requests of
+// the same system call.
 std::optional<LeaseGrant> GrantLease(LeaseAuthority& leases, LeaseHolderId holder, const LeaseCandidate& candidate,
                                      std::optional<TimePoint> settled_time) {
   if (candidate.tree_root) {
@@ -20,13 +20,14 @@ std::optional<LeaseGrant> GrantLease(LeaseAuthority& leases, LeaseHolderId holde
     if (!tree || !tree->holder) return tree;  // A refusal, or only an offer.
   }
   std::optional<LeaseGrant> grant = leases.Grant(holder, candidate.keys, candidate.volume, settled_time);
-  if (!grant && candidate.is_streamed_file) {
-    grant = leases.GrantAfterChange(holder, candidate.keys, candidate.volume, settled_time);
+  if (!grant && candidate.is_finished_file) {
+    grant = leases.GrantAfterChange(holder, candidate.keys, candidate.volume, settled_time,
+                                    /*allows_contended_entry=*/true);
   }
   if (grant || !candidate.partial_subject) return grant;
   const LeaseKeys partial_keys{candidate.partial_subject, candidate.keys.entry};
   grant = leases.Grant(holder, partial_keys, candidate.volume, settled_time);
-  if (grant || !candidate.is_regular_file || candidate.is_streamed_file) return grant;
+  if (grant || !candidate.is_regular_file) return grant;
   return leases.GrantAfterChange(holder, partial_keys, candidate.volume, settled_time);
 }
 
@@ -45,8 +46,8 @@ void AppendLeaseCandidate(volume::ShardQueries state, const ViewQuery& query, co
     if (subject != keys.subject) candidate.partial_subject = subject;
   }
   candidate.is_regular_file = S_ISREG(file->mode);
-  candidate.is_streamed_file = candidate.is_regular_file && file->size >= kMinStreamedFileBytes &&
-                               state.IsFinished(query.view.volume, file->inode);
+  candidate.is_finished_file =
+      candidate.is_regular_file && file->size > 0 && state.IsFinished(query.view.volume, file->inode);
 }
 
 std::vector<std::optional<LeaseGrant>> GrantLeases(LeaseAuthority& leases, LeaseHolderId holder,

@@ -19,7 +19,7 @@ struct LeaseCandidate {
   InodeId tree_root;  // As in ViewQuery.
   uint32_t answer_index = 0;
   bool is_regular_file = false;
-  bool is_streamed_file = false;  // It is large, and its writers have closed it.
+  bool is_finished_file = false;  // It has data, and its writers have closed it.
 };
 
 // Appends nothing if the answer cannot be leased.

@@ -43,7 +43,9 @@ Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitComman
     if (leadership_->leases->watches().PreventsWriteLease(mutations[index])) {
       mutations[index].requests_write_lease = false;
     }
-    mutations[index].watch_includes_content.reset();  // Only the leader reads it.
+    // Only the leader reads these two.
+    mutations[index].watch_includes_content.reset();
+    mutations[index].expected_rename_target.clear();
     Status status = leadership_->drains.AdmitMutation(mutations[index], commit_time);
     if (status.ok()) status = leadership_->cuts->AdmitMutation(mutations[index]);
     if (!status.ok()) {

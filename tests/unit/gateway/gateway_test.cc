@@ -28,7 +28,7 @@ class GatewayTest : public ScriptedClusterTest {
       CommitResponse response;
       for (const Mutation& mutation : request.mutations) {
         mutations_.push_back(mutation);
-        response.mutation_results.push_back(request.generation == generation_ ? Result<MutationResult>(MutationResult())
+        response.mutation_results.push_back(request.generation == generation_ ? Result<MutationResult>(mutation_result_)
                                                                               : MakeError(ErrorCode::kFenced));
       }
       return response;
@@ -40,13 +40,14 @@ class GatewayTest : public ScriptedClusterTest {
     });
   }
 
-  // Answers with the attributes of the queried inode.
+  // Answers with the attributes of the queried inode. Only the root has any permissions.
   Result<ValidateResponse> Validate(const ValidateRequest& request) {
     batch_sizes_.push_back(request.queries.size());
     if (request.queries.size() > max_batch_size_) return MakeError(ErrorCode::kTooLarge);
     ValidateResponse response;
     for (const ViewQuery& query : request.queries) {
-      const Answer attributes = Attributes{.inode = std::get<GetAttributesQuery>(query.query).inode};
+      const InodeId inode = GetProperties(query.query).inode;
+      const Answer attributes = Attributes{.inode = inode, .mode = inode == kRootInode ? 0755U : 0U};
       response.answers.push_back({Version(1), answer_error_.ok() ? Result<Answer>(attributes) : answer_error_});
     }
     return response;
@@ -78,6 +79,7 @@ class GatewayTest : public ScriptedClusterTest {
   size_t max_batch_size_ = SIZE_MAX;
   Status answer_error_;
   std::vector<Mutation> mutations_;
+  MutationResult mutation_result_;
 };
 
 TEST_F(GatewayTest, ConcurrentQueriesShareValidations) {
@@ -163,6 +165,23 @@ TEST_F(GatewayTest, SquashesRootIfTheGrantSaysSo) {
   PublishTopology();
   EXPECT_EQ(Mutate(*Call(GetGenerationRequest{kVolume}), RemoveEntry{}), ErrorCode::kOk);
   EXPECT_THAT(mutations_, ElementsAre(testing::Field(&Mutation::privilege, Privilege::kAnyUserButRoot)));
+}
+
+TEST_F(GatewayTest, SquashedHostGetsOnlyTheLeasedAnswersThatItMayAskFor) {
+  topology_.grants[0].squashes_root = true;
+  PublishTopology();
+  const InodeId private_directory(2);
+  for (const Query& query : {Query(LookupQuery{kRootInode, "public"}), Query(LookupQuery{private_directory, "secret"}),
+                             Query(GetAttributesQuery{private_directory})}) {
+    mutation_result_.leased_answers.push_back({query, {Version(1), Answer(Attributes())}});
+  }
+  const Mutation mutation{.volume = kVolume, .operation = RemoveEntry{}, .requests_leases = true};
+  const Result<MutationResult> result = Call(MutateRequest{*Call(GetGenerationRequest{kVolume}), mutation});
+  ASSERT_TRUE(result.ok());
+  EXPECT_TRUE(mutations_.back().requests_leases);
+  ASSERT_EQ(result->leased_answers.size(), 2);
+  EXPECT_EQ(std::get<LookupQuery>(result->leased_answers[0].query).name, "public");
+  EXPECT_TRUE(std::holds_alternative<GetAttributesQuery>(result->leased_answers[1].query));
 }
 
 TEST_F(GatewayTest, WriteOfAnotherGenerationReachesTheShardWithoutPayload) {
