@@ -131,5 +131,46 @@ TEST_F(TaskExchangesTest, DirectoryInWhichHostsCreateAtOnceIsNeverLeased) {
   }
 }
 
+class SequenceTest : public TaskExchangesTest {
+ protected:
+  static constexpr int kFrameCount = 12;
+  static constexpr ByteRange kFrameRange{0, 300'000};
+
+  void SetUp() override {
+    TaskExchangesTest::SetUp();
+    for (int number = 0; number < kFrameCount; ++number) {
+      CreateFinishedFile(*other_host_, GetName(number), number + 1, kFrameRange);
+    }
+  }
+
+  // The numbers cross a power of 10.
+  static std::string GetName(int number) { return fmt::format("v2.beauty.{:04}.jp2", 995 + number); }
+
+  // Returns how many of the frames needed a server.
+  int PlayFrames(int first_number, int step, int frame_count, ByteRange range = kFrameRange) {
+    int miss_count = 0;
+    for (int number = first_number; frame_count-- > 0; number += step) {
+      miss_count += NeedsServer(
+          [&] { EXPECT_THAT(Read(*host_, LookUp(*host_, GetName(number))->inode, range), IsOkAndHolds(number + 1)); });
+      cluster_->RunFor(40ms);
+    }
+    return miss_count;
+  }
+};
+
+TEST_F(SequenceTest, NextFramesArePrefetchedAndRevoked) {
+  EXPECT_EQ(PlayFrames(0, 1, kFrameCount - 1), 2);
+  const std::string last_name = GetName(kFrameCount - 1);
+  ASSERT_THAT(Run(other_host_->WritePattern(LookUp(*other_host_, last_name)->inode, kFrameRange, 99)), IsOk());
+  EXPECT_THAT(Read(*host_, LookUp(*host_, last_name)->inode, kFrameRange), IsOkAndHolds(99));
+}
+
+TEST_F(SequenceTest, OtherStepsAreLearned) { EXPECT_EQ(PlayFrames(kFrameCount - 1, -2, kFrameCount / 2), 3); }
+
+TEST_F(SequenceTest, HeadersPrefetchNoData) {
+  EXPECT_EQ(PlayFrames(0, 1, kFrameCount, {0, 4 * kKiB}), kFrameCount);
+  EXPECT_LT(host_->reader().GetCachedBytes(), kFrameRange.length);
+}
+
 }  // namespace
 }  // namespace rowan

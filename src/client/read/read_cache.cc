@@ -8,6 +8,9 @@ namespace {
 constexpr uint64_t kBlockBytes = 256 * kKiB;
 constexpr uint64_t kMaxFetchBytes = kMiB;
 constexpr uint64_t kMaxReadAheadBytes = 16 * kMiB;
+constexpr uint64_t kReadAheadFactor = 4;    // Times the bytes that a stream has read.
+constexpr uint64_t kFastStartBytes = kMiB;  // A fast start counts as having read these.
+constexpr size_t kMaxFastStartCount = 8;
 constexpr size_t kMaxReadAheadFetchCount = 64;
 constexpr size_t kMaxStreamCount = 1024;
 constexpr size_t kMaxStreamedFileCount = 32;
@@ -64,6 +67,18 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   co_return data.Slice(range.offset - first_index * kBlockBytes, range.length);
 }
 
+Task<> ReadCache::Prefetch(Attributes file, LeaseTicket ticket) {
+  std::shared_ptr<Fetch> fetch;
+  for (uint64_t index = 0; index * kBlockBytes < file.size && is_lease_held_(ticket); ++index) {
+    while (index * kBlockBytes % max_fetch_bytes_ == 0 &&
+           fetching_bytes_ >= std::min(window_bytes_, kMaxReadAheadBytes)) {
+      fetch = nullptr;
+      co_await fetch_finished_.Wait();
+    }
+    StartBlock(file, ticket, index, fetch);
+  }
+}
+
 // No read can find such blocks again. Until they were evicted they would displace others, and each new stream would
 // fault fresh memory in.
 void ReadCache::RecordStreamedFile(const StreamedFile& file) {
@@ -90,7 +105,14 @@ std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, con
   stream->sequential_bytes = is_sequential ? stream->sequential_bytes + range.length : 0;
   // A single small read at the start is usually of a header.
   if (!is_sequential || (range.offset == 0 && range.length < kBlockBytes / 4)) return std::nullopt;
-  return std::min({4 * stream->sequential_bytes, kMaxReadAheadBytes, window_bytes_});
+  if (stream->sequential_bytes == file.size && file.size > kFastStartBytes) {
+    fast_start_count_ = std::min(fast_start_count_ + 1, kMaxFastStartCount);
+  } else if (range.offset == 0 && file.size > kFastStartBytes && fast_start_count_ > 0) {
+    --fast_start_count_;
+    return std::min(kReadAheadFactor * std::max(range.length, kFastStartBytes),
+                    std::min(kMaxReadAheadBytes, window_bytes_));
+  }
+  return std::min({kReadAheadFactor * stream->sequential_bytes, kMaxReadAheadBytes, window_bytes_});
 }
 
 void ReadCache::LimitReadAhead(uint64_t window_bytes) {
@@ -117,6 +139,7 @@ Task<> ReadCache::RunFetch(std::shared_ptr<const Fetch> fetch) {
   const auto& [inode, ticket, range, blocks] = *fetch;
   const std::optional<BufferList> fetched = co_await fetcher_(inode, range, ticket);
   fetching_bytes_ -= range.length;
+  fetch_finished_.NotifyAll();
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (!fetched || fetched->size() != range.length) {
       blocks_.Erase({ticket.subject_serial, range.offset / kBlockBytes + index});

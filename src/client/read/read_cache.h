@@ -13,6 +13,7 @@
 #include "base/lru_cache.h"
 #include "lease/lease_holder.h"
 #include "rpc/schema/file_types.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -31,6 +32,8 @@ class ReadCache {
 
   // `file` was fresh, under `ticket`, when the read began. Nothing if the caller should read directly.
   Task<std::optional<BufferList>> Read(Attributes file, LeaseTicket ticket, ByteRange range);
+  // Starts to fetch all of `file`, which is fresh under `ticket`, as fast as the window of the read-ahead allows.
+  Task<> Prefetch(Attributes file, LeaseTicket ticket);
   void Clear() { blocks_.Clear(); }
   size_t size_bytes() const { return blocks_.total_cost(); }
 
@@ -67,6 +70,9 @@ class ReadCache {
   uint64_t max_fetch_bytes_;
   uint64_t window_bytes_ = UINT64_MAX;
   uint64_t fetching_bytes_ = 0;
+  WaitQueue fetch_finished_;
+  // Each stream that reaches the end of its file lets a later one start with a longer read-ahead.
+  size_t fast_start_count_ = 0;
   // A stream through a larger file drops the blocks behind it. They would displace everything else, and faulting in
   // fresh memory for them costs more than their transfer.
   const uint64_t max_retained_file_bytes_;

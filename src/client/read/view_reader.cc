@@ -10,6 +10,7 @@
 #include "client/read/directory_prefetcher.h"
 #include "client/read/follow_up_policy.h"
 #include "client/read/read_cache.h"
+#include "client/read/sequence_prefetcher.h"
 #include "lease/answer_cache.h"
 #include "lease/lease_keys.h"
 #include "rpc/schema/lock_wait.h"
@@ -29,6 +30,7 @@ struct ViewReader::LeasedState {
         blocks(cache_bytes / 16 * 11, std::bind_front(&ViewReader::ReadUnderLease, &reader),
                [this](const LeaseTicket& ticket) { return leases.Holds(ticket); }),
         directories(reader, cache_bytes / 16),
+        sequences(std::bind_front(&ViewReader::PrefetchFrame, &reader), cache_bytes / 4),
         hit_count(pool.runtime().metrics().GetValue("client_leased_answers_total")) {}
 
   // The cached answer, if it is fresh for the read that began with `claim`.
@@ -99,6 +101,11 @@ struct ViewReader::LeasedState {
   void RecordAnswer(const Query& query, const Result<Answer>& answer) {
     directories.RecordAnswer(query, answer);
     follow_ups.RecordQuery(query);
+    const auto* lookup = std::get_if<LookupQuery>(&query);
+    const Attributes* file = lookup != nullptr ? GetAttributes(answer) : nullptr;
+    if (file != nullptr && S_ISREG(file->mode) && file->size > DirectoryPrefetcher::kMaxPrefetchedBytes) {
+      sequences.RecordLookup(*lookup, *file);
+    }
   }
 
   void RecordResponse(VolumeId volume, const Query& query, const VersionedAnswer& response, bool is_prefetch) {
@@ -122,6 +129,7 @@ struct ViewReader::LeasedState {
   AnswerCache answers;
   ReadCache blocks;
   DirectoryPrefetcher directories;
+  SequencePrefetcher sequences;
   FollowUpPolicy follow_ups;
   std::map<uint64_t, bool> opening_creations;  // `uses_content` of RunOpeningCreation, by current_task_context.
   uint64_t& hit_count;
@@ -223,6 +231,14 @@ Task<> ViewReader::PrefetchFile(InodeId inode) {
   std::ignore = co_await leased_->blocks.Read(file->first, file->second, {0, file->first.size});
 }
 
+Task<> ViewReader::PrefetchFrame(LookupQuery lookup, uint64_t max_bytes) {
+  const Result<Answer> answer = co_await RunUntypedQuery(std::move(lookup), /*is_prefetch=*/true);
+  const Attributes* const found = GetAttributes(answer);
+  if (found == nullptr || !S_ISREG(found->mode)) co_return;
+  const auto file = leased_->FindAttributes(leased_->leases.BeginRead(), view_.volume, {found->inode});
+  if (file && file->first.size <= max_bytes) co_await leased_->blocks.Prefetch(file->first, file->second);
+}
+
 Task<Result<Attributes>> ViewReader::RunOpeningCreation(bool uses_content, Task<Result<Attributes>> creation) {
   const uint64_t context = current_task_context;
   leased_->opening_creations[context] = uses_content;
@@ -319,6 +335,7 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
   if (file && S_ISREG(file->first.mode) && range.length <= kMaxIoBytes) {
     if (range.offset == 0) leased_->directories.RecordRead(inode);
     leased_->blocks.LimitReadAhead(pool_.download_window().GetCapacity());
+    leased_->sequences.RecordRead(inode, range.length);
     if (std::optional<BufferList> data = co_await leased_->blocks.Read(file->first, file->second, range)) {
       ++leased_->hit_count;
       co_return *std::move(data);

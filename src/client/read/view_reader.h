@@ -146,6 +146,8 @@ class ViewReader {
     return overlay_ != nullptr ? overlay_->ReadRange(inode, range) : ReadCommitted(inode, range);
   }
   Task<Result<Answer>> RunUntypedQuery(Query query, bool is_prefetch = false);
+  // As SequencePrefetcher::Fetcher.
+  Task<> PrefetchFrame(LookupQuery lookup, uint64_t max_bytes);
   Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim, bool may_spread);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
   bool NeedsRecall(SessionId write_lease_holder) const;

@@ -8,15 +8,9 @@ namespace {
 class ReadCacheTest : public testing::Test {
  protected:
   // Returns the number of fetches for one pass through the file, in calls that are not aligned to blocks.
-  size_t StreamFile(uint64_t size) {
-    fetch_count_ = 0;
-    TaskGroup tasks;
-    tasks.Spawn(ReadAll(size));
-    RunReadyTasks();
-    EXPECT_EQ(tasks.size(), 0);
-    return fetch_count_;
-  }
-
+  size_t StreamFile(uint64_t size) { return CountFetches(ReadPrefix(size, size)); }
+  // Returns the number of fetches that the first call of a pass starts.
+  size_t StartStream(uint64_t size) { return CountFetches(ReadPrefix(size, kCallBytes)); }
   size_t GetCachedBytes() const { return cache_.size_bytes(); }
 
   // A file's lease has the file's size as its serial number.
@@ -25,8 +19,16 @@ class ReadCacheTest : public testing::Test {
  private:
   static constexpr uint64_t kCallBytes = 100'000;
 
-  Task<> ReadAll(uint64_t size) {
-    for (uint64_t offset = 0; offset < size; offset += kCallBytes) {
+  size_t CountFetches(Task<> reads) {
+    fetch_count_ = 0;
+    TaskGroup tasks;
+    tasks.Spawn(std::move(reads));
+    RunReadyTasks();
+    EXPECT_EQ(tasks.size(), 0);
+    return fetch_count_;
+  }
+  Task<> ReadPrefix(uint64_t size, uint64_t length) {
+    for (uint64_t offset = 0; offset < length; offset += kCallBytes) {
       const auto data = co_await cache_.Read({.size = size}, {.subject_serial = size}, {offset, kCallBytes});
       EXPECT_EQ(data.value_or(BufferList()).size(), std::min(kCallBytes, size - offset));
     }
@@ -45,6 +47,13 @@ TEST_F(ReadCacheTest, StreamThroughALargeFileFetchesEachMebibyteOnceAndEvictsNot
   EXPECT_EQ(StreamFile(4 * kMiB), 4);
   EXPECT_EQ(StreamFile(64 * kMiB), 64);
   EXPECT_EQ(StreamFile(4 * kMiB), 0);
+}
+
+TEST_F(ReadCacheTest, EachCompleteStreamLetsOneOtherStartWithFourMebibytesAhead) {
+  EXPECT_EQ(StartStream(8 * kMiB), 1);
+  EXPECT_EQ(StreamFile(2 * kMiB), 2);
+  EXPECT_EQ(StartStream(7 * kMiB), 5);
+  EXPECT_EQ(StartStream(6 * kMiB), 1);
 }
 
 TEST_F(ReadCacheTest, NewStreamFreesTheBlocksOfARevokedFile) {
