@@ -65,3 +65,18 @@ was measured.
 
 Not covered: a successor waits 60 ms for its predecessor's timeouts, and knows none that start later. A thread that sleeps
 uninterruptibly counts as having applied its reply, because it may wait for a directory lock whose holder waits for it.
+
+## Longer timeouts for quiet directories
+
+Python with 100 packages in its search paths makes 14,000 walks over 600 directories. One pass outlasts 10 ms, so the cache saved it nothing: 223,000
+requests for a user who does not own the tree. Rule 3 needs only that a timeout is shorter than the margin of 300 ms, so it can be 200 ms without any other change.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Which directories? | All leased ones, for a quarter of the time since their last change | After 64 lookups, as before: each of Python's directories has only 145. |
+| What bounds the waits for revoked timeouts? | After a wait, timeouts are at most a sixteenth of the time since it, and none is given below 10 ms | Nothing: `rsync` into an old tree would wait 200 ms in each directory. |
+| A gate at the start of each walk, which needs no timeout | | It sent 47,000 requests in a prototype, and 192,000 after one `find`. It rests on `/proc` for every call. |
+
+That start now sends 27,600 requests. 14,000 of them ask for the root's ACL, which the kernel never caches, because it creates that inode before INIT. `rm -r` of ten cached
+directories waited once. The price is the staleness after a suspend, which grew from 30 to 220 ms. The model let attributes get a timeout with any rest of the term,
+and made up for that by an earlier revocation than the code's. It now has the code's two margins.

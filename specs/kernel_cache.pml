@@ -56,13 +56,13 @@ end:
   /* The mount. */
   :: atomic { !is_revoking -> term = TERM }
   :: atomic { holds && term > MARGIN && !is_name_unconfirmed && EXCLUDES(are_attributes_unconfirmed) ->
-       is_name_unapplied = true; is_name_unconfirmed = true; revocation_delay = term - MARGIN
+       is_name_unapplied = true; is_name_unconfirmed = true; revocation_delay = term - MARGIN / 2
      }
   /* The parent's GETATTR, with or without a timeout. */
   :: atomic { !HAS_REVOKED_NAME ->
        assert(!has_changed || (name_timeout == 0 && !is_name_unapplied));
        if
-       :: !are_attributes_unconfirmed && EXCLUDES(is_name_unconfirmed) ->
+       :: term > MARGIN && !are_attributes_unconfirmed && EXCLUDES(is_name_unconfirmed) ->
           are_attributes_unapplied = true; are_attributes_unconfirmed = true; are_attributes_discarded = false
        :: skip
        fi

@@ -9,24 +9,26 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kTimeout = 10ms;
+constexpr Duration kMinTimeout = 10ms;
+constexpr Duration kMaxTimeout = 200ms;
+// A change delays the walks through a directory by up to its timeout. So that is at most these fractions of the time
+// since the directory has changed, and since any walk was delayed.
+constexpr int kAgePerTimeout = 4;
+constexpr int kUndelayedTimePerTimeout = 16;
 // A reply gets a timeout only with this much of its lease left, and that timeout is revoked with half as much left.
 constexpr Duration kTermMargin = 300ms;
+constexpr Duration kMaxRounding = 50ms;  // Of a timeout, by the kernel's ticks.
+static_assert(kMaxTimeout + kMaxRounding < kTermMargin, "rule 3");
 constexpr Duration kSweepInterval = 100ms;
 // The CPU time after which a running thread has applied its reply.
 constexpr Duration kApplyRunTime = 2ms;
-constexpr Duration kInheritedTimeoutLimit = 60ms;
-// A change of a cached name delays the walks through its parent, so it is cached only once its lookups have cost as
-// much.
-constexpr size_t kMinLookupCount = 64;
-constexpr Duration kMaxLookupInterval = 50ms;
 constexpr Duration kBypassDuration = 1s;
 constexpr size_t kMaxRecordCount = 64 * 1024;
 
 // The kernel rounds a timeout up to ticks, and includes the last tick. The coarse clock advances after its tick count.
-Duration GetExpiryOfAppliedReply() {
+Duration GetExpiryOfAppliedReply(Duration timeout) {
   static const Duration kTick = ReadClock(CLOCK_MONOTONIC_COARSE, clock_getres);
-  return ReadClock(CLOCK_MONOTONIC) + kTimeout + 2 * kTick;
+  return ReadClock(CLOCK_MONOTONIC) + timeout + 2 * kTick;
 }
 
 }  // namespace
@@ -40,7 +42,6 @@ KernelCache::KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& 
       is_successor_(connection.is_resuming()),
       start_time_(connection.runtime().Now()),
       open_inodes_(open_inodes),
-      name_uses_(kMaxRecordCount),
       cached_names_(kMaxRecordCount) {
   reader_.SetExternalCache(this);
   if (is_enabled_) sweeps_.Spawn(RunSweeps());
@@ -64,55 +65,63 @@ KernelCache::Directory* KernelCache::UseDirectory(InodeId directory) {
   return directories_.size() < kMaxRecordCount || directories_.contains(directory) ? &directories_[directory] : nullptr;
 }
 
-bool KernelCache::TryAddTimeout(pid_t thread_id, InodeId inode, Subject subject, LeaseKey key, TimePoint lease_expiry) {
-  Directory* const directory = UseDirectory(inode);
+Duration KernelCache::ChooseTimeout(const LeasedAttributes& answer) const {
+  Runtime& runtime = connection_.runtime();
+  const Duration limit =
+      last_delay_time_ ? (runtime.Now() - *last_delay_time_) / kUndelayedTimePerTimeout : kMaxTimeout;
+  if (limit < kMinTimeout) return {};
+  const WallTime now = runtime.GetWallTime();
+  const Duration age = now - std::clamp(answer.attributes.change_time, now - kAgePerTimeout * kMaxTimeout, now);
+  // It should expire before it is revoked, also if the lease's renewal is late.
+  const Duration term_limit = answer.expiry_time - runtime.Now() - kTermMargin / 2 - kMaxRounding;
+  return std::max(std::min({age / kAgePerTimeout, limit, term_limit}), kMinTimeout);
+}
+
+std::optional<Duration> KernelCache::AddTimeout(pid_t thread_id, InodeId inode, Subject subject,
+                                                const LeasedAttributes& answer) {
+  const Duration duration = ChooseTimeout(answer);
+  Directory* const directory = duration > Duration::zero() ? UseDirectory(inode) : nullptr;
   if (directory == nullptr || connection_.runtime().Now() < directory->bypass_end_time || HasRevokedTimeouts(inode)) {
-    return false;
+    return std::nullopt;
   }
   const auto conflicts = [subject](const auto& other) { return other->subject != subject && !other->expiry; };
   // Without the thread's state, nothing would show that it has applied the reply.
   if (std::ranges::any_of(directory->timeouts, conflicts) || !connection_.inspector().FindRunTime(thread_id)) {
-    return false;
+    return std::nullopt;
   }
+  const LeaseKey key = subject == Subject::kName ? answer.keys.entry : answer.keys.subject;
+  const TimePoint lease_expiry = answer.expiry_time;
   last_timeouts_[thread_id] = directory->timeouts.emplace_back(
-      std::make_shared<Timeout>(Timeout{subject, key, lease_expiry - kTermMargin / 2, connection_.WatchCurrentReply(),
-                                        ThreadProgress(thread_id, kApplyRunTime)}));
+      std::make_shared<Timeout>(Timeout{subject, key, duration, lease_expiry - kTermMargin / 2,
+                                        connection_.WatchCurrentReply(), ThreadProgress(thread_id, kApplyRunTime)}));
   directories_by_key_[key] = inode;
   connection_.SetReplyDeadline(lease_expiry - kTermMargin, subject == Subject::kName
                                                                ? offsetof(fuse_entry_out, entry_valid_nsec)
                                                                : offsetof(fuse_attr_out, attr_valid_nsec));
-  return true;
+  return duration;
 }
 
 // The attributes get no timeout here: a notification could precede the kernel's creation of the inode, and miss it.
 bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
   const std::optional<LeasedAttributes> found = FindCacheable(lookup.directory, lookup);
-  if (!found) return false;
-  const LeaseKey key = found->keys.entry;
-  const TimePoint now = connection_.runtime().Now();
-  NameUse* use = name_uses_.Find(key);
-  if (use == nullptr || use->lookup_time + kMaxLookupInterval < now) use = &name_uses_.Insert(key, {});
-  use->lookup_time = now;
-  if (++use->lookup_count < kMinLookupCount ||
-      !TryAddTimeout(fuse_req_ctx(request)->pid, lookup.directory, Subject::kName, key, found->expiry_time)) {
-    return false;
-  }
+  const std::optional<Duration> timeout =
+      found ? AddTimeout(fuse_req_ctx(request)->pid, lookup.directory, Subject::kName, *found) : std::nullopt;
+  if (!timeout) return false;
   const InodeId inode = found->attributes.inode;
   if (const CachedName* last = cached_names_.Find(inode);
       last == nullptr || last->parent != lookup.directory || last->name != lookup.name) {
     cached_names_.Insert(inode, {lookup.directory, lookup.name, /*has_had_other_name=*/last != nullptr});
   }
   fuse_entry_param entry = MakeEntry(found->attributes, nodes_.GetNode(inode), 0);
-  entry.entry_timeout = ConvertToSeconds(kTimeout);
+  entry.entry_timeout = ConvertToSeconds(*timeout);
   return ReplyEntry(request, entry).ok();
 }
 
 bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
   const std::optional<LeasedAttributes> found = FindCacheable(inode, GetAttributesQuery{inode});
-  return found &&
-         TryAddTimeout(fuse_req_ctx(request)->pid, inode, Subject::kAttributes, found->keys.subject,
-                       found->expiry_time) &&
-         ReplyAttributes(request, found->attributes, nodes_.GetNode(inode), ConvertToSeconds(kTimeout)).ok();
+  const std::optional<Duration> timeout =
+      found ? AddTimeout(fuse_req_ctx(request)->pid, inode, Subject::kAttributes, *found) : std::nullopt;
+  return timeout && ReplyAttributes(request, found->attributes, nodes_.GetNode(inode), ConvertToSeconds(*timeout)).ok();
 }
 
 bool KernelCache::TryKeepAcl(InodeId inode) {
@@ -140,7 +149,7 @@ void KernelCache::RemoveDirectoryHandle(InodeId inode) {
 void KernelCache::RecordRequest(fuse_req_t request) {
   const auto entry = last_timeouts_.extract(fuse_req_ctx(request)->pid);
   const std::shared_ptr<Timeout> timeout = entry.empty() ? nullptr : entry.mapped().lock();
-  if (timeout && !timeout->expiry) timeout->expiry = GetExpiryOfAppliedReply();
+  if (timeout && !timeout->expiry) timeout->expiry = GetExpiryOfAppliedReply(timeout->duration);
 }
 
 void KernelCache::RemoveExpiredTimeouts(Directory& directory) {
@@ -148,7 +157,7 @@ void KernelCache::RemoveExpiredTimeouts(Directory& directory) {
     if (timeout->expiry || !timeout->reply->is_written) continue;
     ThreadProgress& progress = timeout->progress;
     if (progress.HasAdvanced(connection_.inspector().FindRunTime(progress.thread_id())).value_or(false)) {
-      timeout->expiry = GetExpiryOfAppliedReply();
+      timeout->expiry = GetExpiryOfAppliedReply(timeout->duration);
     }
   }
   std::erase_if(directory.timeouts, [now = ReadClock(CLOCK_MONOTONIC_COARSE)](const auto& timeout) {
@@ -158,7 +167,7 @@ void KernelCache::RemoveExpiredTimeouts(Directory& directory) {
 
 bool KernelCache::HasRevokedTimeouts(InodeId inode) {
   const TimePoint now = connection_.runtime().Now();
-  if (is_enabled_ && is_successor_ && now < start_time_ + kInheritedTimeoutLimit) return true;
+  if (is_enabled_ && is_successor_ && now < start_time_ + kMaxTimeout + kMaxRounding) return true;
   const auto found = directories_.find(inode);
   if (found == directories_.end()) return false;
   RemoveExpiredTimeouts(found->second);
@@ -169,6 +178,7 @@ bool KernelCache::HasRevokedTimeouts(InodeId inode) {
 Task<> KernelCache::WaitForRevokedTimeouts(InodeId directory) {
   while (is_enabled_ && HasRevokedTimeouts(directory)) {
     co_await connection_.runtime().Sleep(ThreadProgress::kPollInterval);
+    last_delay_time_ = connection_.runtime().Now();
   }
 }
 
@@ -209,18 +219,20 @@ void KernelCache::RevokeKey(LeaseKey key) {
     for (auto& [inode, directory] : directories_) RevokeTimeouts(inode, directory, key);
     return;
   }
-  name_uses_.Erase(key);
   const auto entry = directories_by_key_.extract(key);
   const auto found = entry.empty() ? directories_.end() : directories_.find(entry.mapped());
   if (found != directories_.end()) RevokeTimeouts(found->first, found->second, key);
 }
 
-// The kernel gives an ACL no timeout, and a late timeout of attributes could outlast its lease.
+// The kernel gives an ACL no timeout, so it lasts as long as those of its directory, and a late timeout of attributes
+// could outlast its lease.
 Task<> KernelCache::RunSweeps() {
   while (true) {
     co_await connection_.runtime().Sleep(kSweepInterval);
     for (auto& [inode, directory] : directories_) {
-      if (HasRevokedTimeouts(inode) || directory.has_cached_acl) InvalidateDirectory(inode, directory);
+      if (HasRevokedTimeouts(inode) || (directory.has_cached_acl && directory.timeouts.empty())) {
+        InvalidateDirectory(inode, directory);
+      }
     }
     std::erase_if(directories_, [now = connection_.runtime().Now()](const auto& entry) {
       return entry.second.timeouts.empty() && now >= entry.second.bypass_end_time;

@@ -1,4 +1,4 @@
-// Lets the kernel cache the leased directories of a live volume for a few milliseconds, so that a path walk costs no
+// Lets the kernel cache the leased directories of a live volume for up to 0.2 s, so that a path walk costs no
 // request per component. Files and absent names are never cached: every call on one reaches the mount.
 //
 // The kernel starts a timeout only when the caller runs again, which can take any time. Until then the reply is
@@ -63,6 +63,7 @@ class KernelCache final : public ExternalCache {
   struct Timeout {
     Subject subject;
     LeaseKey key;
+    Duration duration;
     TimePoint revocation_time;
     std::shared_ptr<const WatchedReply> reply;
     ThreadProgress progress;
@@ -72,10 +73,6 @@ class KernelCache final : public ExternalCache {
     std::vector<std::shared_ptr<Timeout>> timeouts;  // Of its attributes, and of the names in it.
     bool has_cached_acl = false;
     TimePoint bypass_end_time = TimePoint::min();
-  };
-  struct NameUse {
-    TimePoint lookup_time;
-    size_t lookup_count = 0;  // Since the last pause between lookups.
   };
   // The last name of a directory that has had a timeout.
   struct CachedName {
@@ -88,7 +85,11 @@ class KernelCache final : public ExternalCache {
   std::optional<LeasedAttributes> FindCacheable(InodeId directory, const Query& query);
   // Null if there are too many.
   Directory* UseDirectory(InodeId directory);
-  bool TryAddTimeout(pid_t thread_id, InodeId directory, Subject subject, LeaseKey key, TimePoint lease_expiry);
+  // Zero if the reply should get none.
+  Duration ChooseTimeout(const LeasedAttributes& answer) const;
+  // Returns the timeout for the current reply, if it may have one.
+  std::optional<Duration> AddTimeout(pid_t thread_id, InodeId directory, Subject subject,
+                                     const LeasedAttributes& answer);
   void RemoveExpiredTimeouts(Directory& directory);
   bool HasRevokedTimeouts(InodeId directory);
   void RevokeTimeouts(InodeId inode, Directory& directory, LeaseKey key);
@@ -109,7 +110,7 @@ class KernelCache final : public ExternalCache {
   absl::flat_hash_map<LeaseKey, InodeId> directories_by_key_;
   absl::flat_hash_map<pid_t, std::weak_ptr<Timeout>> last_timeouts_;  // By thread.
   absl::flat_hash_map<InodeId, size_t> handle_counts_;
-  LruCache<LeaseKey, NameUse> name_uses_;
+  std::optional<TimePoint> last_delay_time_;  // When a reply last waited for a revoked timeout.
   LruCache<InodeId, CachedName> cached_names_;
   TaskGroup sweeps_;
 };
