@@ -24,12 +24,14 @@ from benchmarks.standard import ROWAN, print_row, start_two_mounts
 from harness.peers import PEERS
 
 LOCAL = "local"
-WRITE_BACK = "rowan-write-back"
+MOUNT_OPTIONS = {"rowan-write-back": ["--write-back"], "rowan-kernel-cache": ["--kernel-cache"]}
 FILES_PER_DIRECTORY = 20
 USER_ID = 1000
 MIB = 1 << 20
 # Between writing an input and reading it, so that the second mount does not measure the first one's background work.
 SETTLING_SECONDS = 1
+FRAME_BYTES = 13_000_000
+SEARCH_PATH_COUNT = 100
 DBENCH_LOAD_PATH = Path("/usr/share/dbench/client.txt")
 ENVIRONMENT = {"PATH": os.environ["PATH"], "GIT_CONFIG_GLOBAL": "/dev/null"}
 SQLITE_SCRIPT = """import random, sqlite3, sys
@@ -48,6 +50,12 @@ def run_command(*command: object, directory: Path) -> str:
 def create_user_directory(path: Path) -> None:
     path.mkdir()
     os.chown(path, USER_ID, USER_ID)
+
+
+def share_tree(path: Path) -> None:
+    """The tree is root's, and only its ACLs let the user change it."""
+    subprocess.run(["setfacl", "-R", "-m", f"g:{USER_ID}:rwX", path], check=True)
+    time.sleep(SETTLING_SECONDS)
 
 
 def check_equal(actual: object, expected: object) -> None:
@@ -155,6 +163,43 @@ class Programs:
         check_equal(os.listdir(remote), [])
         return seconds
 
+    def time_on_frames(self, local: Path, remote: Path, command: list[str]) -> float:
+        """The other mount has created one directory of empty frames, which inherit an ACL."""
+        (remote / "frames").mkdir()
+        subprocess.run(["setfacl", "-m", f"g:{USER_ID}:rwX,d:g:{USER_ID}:rwX", remote / "frames"], check=True)
+        for index in range(self.file_count):
+            os.mknod(remote / f"frames/beauty.{index:04}.exr", 0o664)
+        time.sleep(SETTLING_SECONDS)
+        return self.time_command(*command, "frames", directory=local)
+
+    def time_playback(self, local: Path, remote: Path) -> float:
+        names = [f"beauty.{1001 + index}.exr" for index in range(max(2, self.file_count // 20))]
+        for name in names:
+            (remote / name).write_bytes(os.urandom(FRAME_BYTES))
+        share_tree(remote)
+        script = ("import sys\nframe = bytearray(int(sys.argv[1]))\n"
+                  "assert all(open(name, 'rb', 0).readinto(frame) == len(frame) for name in sys.argv[2:])")
+        seconds = self.time_command(sys.executable, "-c", script, FRAME_BYTES, *names, directory=local)
+        for name in names:
+            run_command("cmp", name, remote / name, directory=local)
+            (remote / name).unlink()
+        return seconds
+
+    def time_search_paths(self, local: Path, remote: Path) -> float:
+        """The second start of Python, with a directory of each package in PYTHONPATH and in LD_LIBRARY_PATH."""
+        packages = [f"packages/package{index}/1.0.0/platform-linux/arch-x86_64" for index in range(SEARCH_PATH_COUNT)]
+        for index, package in enumerate(packages):
+            for name in ("python", "lib"):
+                (remote / package / name).mkdir(parents=True)
+            (remote / package / f"python/module{index}.py").touch()
+        share_tree(remote)
+        variables = [f"{variable}={':'.join(str(local / package / name) for package in packages)}"
+                     for variable, name in (("PYTHONPATH", "python"), ("LD_LIBRARY_PATH", "lib"))]
+        script = f"import asyncio, sqlite3, ssl, {', '.join(f'module{index}' for index in range(len(packages)))}"
+        command = ["env", *variables, sys.executable, "-B", "-c", script]
+        run_command(*command, directory=self.tree)
+        return self.time_command(*command, directory=self.tree)
+
     def time_build(self, local: Path, remote: Path) -> float:
         source_count = self.file_count // 5
         (local / "common.h").write_text("#include <stdio.h>\n#include <stdlib.h>\n#define SCALE 2\n")
@@ -217,6 +262,10 @@ WORKLOADS: dict[str, Callable[[Programs, Path, Path], float]] = {
     "rsync": Programs.time_rsync, "rm": Programs.time_removal,
     "ls": partial(Programs.time_on_cold_tree, command=["ls", "-lR"]),
     "du": partial(Programs.time_on_cold_tree, command=["du", "-s"]),
+    "ls-frames": partial(Programs.time_on_frames, command=["ls", "-l"]),
+    "du-frames": partial(Programs.time_on_frames, command=["du", "-s"]),
+    "rm-frames": partial(Programs.time_on_frames, command=["rm", "-r"]),
+    "playback": Programs.time_playback, "search-paths": Programs.time_search_paths,
     "shared-rename": partial(Programs.time_shared_directory, renames=True),
     "commit": partial(Programs.time_shared_directory, renames=False),
     "write-8k": partial(Programs.time_write_stream, call_size="8K"),
@@ -234,19 +283,20 @@ def start_system(system: str) -> Iterator[list[Path]]:
             os.chmod(directory, 0o755)
             yield [Path(directory)] * 2
         return
-    options = argparse.Namespace(cluster_options=[], mount_options=["--write-back"] if system == WRITE_BACK else [])
-    with start_two_mounts(ROWAN if system == WRITE_BACK else system, options) as mounts:
+    options = argparse.Namespace(cluster_options=[], mount_options=MOUNT_OPTIONS.get(system, []))
+    with start_two_mounts(ROWAN if system in MOUNT_OPTIONS else system, options) as mounts:
         mounts[0].parent.chmod(0o755)
         yield mounts
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--systems", nargs="+", default=[ROWAN], choices=[ROWAN, WRITE_BACK, LOCAL, *PEERS])
+    parser.add_argument("--systems", nargs="+", default=[ROWAN], choices=[ROWAN, *MOUNT_OPTIONS, LOCAL, *PEERS])
     parser.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
     parser.add_argument("--files", nargs="+", type=int, default=[200, 2000], metavar="COUNT",
                         help="the tree sizes; a build has a fifth as many sources, and SQLite as many transactions; "
-                             "a stream has a quarter as many MiB; an image has 2048 x 1024 pixels per 200")
+                             "a stream has a quarter as many MiB; a playback has a twentieth as many frames of 13 MB; "
+                             "an image has 2048 x 1024 pixels per 200")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--mounts", nargs=2, type=Path, metavar="DIRECTORY",
                         help="instead of --systems: one directory, as two existing mounts show it; the files stay")
