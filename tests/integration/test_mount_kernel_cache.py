@@ -14,7 +14,6 @@ import pytest
 from lock_support import pause_mount
 from mount_support import acquire_leases, requires_root, run, run_as_user
 
-# Above the number of lookups after which the kernel caches a name.
 WALK_COUNT = 200
 
 
@@ -145,7 +144,7 @@ def test_only_one_host_wins_the_rename_of_a_cached_directory(clients):
             (other.path / f"queued-{index}").mkdir()
             make_cached(client.path / f"queued-{index}")
             process_id = client.get_pid()
-            time.sleep(0.025)
+            time.sleep(0.225)
             executor.submit(os.stat, client.path / f"queued-{index}").result()  # Starts new timeouts.
             os.kill(process_id, signal.SIGSTOP)
             try:
