@@ -64,7 +64,9 @@ farm's peak in batches of a fixed size, two validations and one commit in flight
 - With lease holders, the leader paused for 0.6 to 0.7 s in each run, and lost its leadership in two. At the end of a phase all 120 holders
   close, with over a million leases. `LeaseGrantor::RemoveHolder` frees a holder's leases in one step, which is the likely cause.
 
-## What stands in the way
+## What stood in the way
+
+[The commit pipeline](commit-pipeline.md) is what came of this plan.
 
 The shard's loop needs 13 to 15 µs per mutation, and a follower's 10 to 11 µs. The goal allows 4. Validations also wait for that loop:
 its turns apply all committed entries, about 55 ms of them at saturation, and that latency is what bounds the queries in the last column.

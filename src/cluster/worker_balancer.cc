@@ -13,6 +13,8 @@ constexpr size_t kMinCoreCountToSpreadShortRequests = 4;
 // With fewer, an empty main loop would only move the bottleneck to the one other worker.
 constexpr size_t kMinCrowdedWorkerCount = 3;
 constexpr size_t kMinSaturatedIntervalCount = 2;
+// With fewer requests per second, the main loop is busy with work of its own.
+constexpr double kMinCrowdedWorkRate = 500;
 // These are relative to WorkerOptions::saturated_utilization. Above the first mean utilization, saturation adds
 // workers. Workers are removed as long as the mean stays below the second.
 constexpr double kGrowthUtilization = 0.8;
@@ -134,19 +136,34 @@ std::vector<LinkMove> WorkerBalancer::Update(TimePoint now, std::vector<WorkerLo
 
 void WorkerBalancer::LimitActiveCount(size_t count) { link_counts_.resize(std::min(count, active_count())); }
 
+bool WorkerBalancer::UpdateIsCrowded(const std::vector<WorkerLoad>& loads) {
+  if (options_.crowded_link_count == 0 || max_count_ < kMinCrowdedWorkerCount) return false;
+  size_t link_count = 0;
+  double utilization = 0;
+  double work_rate = 0;
+  for (const WorkerLoad& load : loads) {
+    link_count += load.links.size();
+    utilization += load.utilization;
+    for (const LinkLoad& link : load.links) work_rate += link.work_rate;
+  }
+  const bool has_crowd = link_count >= options_.crowded_link_count;
+  if (options_.crowded_utilization == 0) return has_crowd;
+  const bool is_busy = has_crowd && utilization >= options_.crowded_utilization && work_rate >= kMinCrowdedWorkRate &&
+                       std::ranges::any_of(loads, IsDivisible);
+  crowded_interval_count_ = is_busy ? crowded_interval_count_ + 1 : 0;
+  return crowded_interval_count_ >= kMinSaturatedIntervalCount;
+}
+
 bool WorkerBalancer::UpdateActiveCount(TimePoint now, const std::vector<WorkerLoad>& loads) {
   double total_utilization = 0;
   bool is_saturated = false;
-  size_t link_count = 0;
   for (const WorkerLoad& load : loads) {
-    link_count += load.links.size();
     total_utilization += load.utilization / options_.saturated_utilization;
     is_saturated |= load.utilization >= options_.saturated_utilization && IsDivisible(load);
   }
   const size_t needed_count =
       std::max<size_t>(std::lround(std::ceil(total_utilization / kShrinkUtilization)), options_.min_count);
-  is_crowded_ = options_.crowded_link_count > 0 && link_count >= options_.crowded_link_count &&
-                max_count_ >= kMinCrowdedWorkerCount;
+  is_crowded_ = UpdateIsCrowded(loads);
   if (is_crowded_) link_counts_.resize(max_count_);
   if (is_crowded_ || is_saturated || needed_count >= active_count()) last_needed_time_ = now;
   if (now - last_needed_time_ >= options_.shrink_delay) LimitActiveCount(needed_count);

@@ -24,6 +24,8 @@ struct WorkerOptions {
   // From this many links on, all workers stay active, and the main loop gets links only while the others are
   // busy. It is for a role whose clients start together, and whose main loop has work that no other can do. 0 is never.
   size_t crowded_link_count = 0;
+  // If not 0, that holds only while those links keep the workers busy for this share of one core, together.
+  double crowded_utilization = 0;
 };
 
 // False by default for a node whose share of its machine is under 4 cores. Only bulk traffic then adds workers, because
@@ -68,6 +70,7 @@ class WorkerBalancer {
   void LimitActiveCount(size_t count);
 
  private:
+  bool UpdateIsCrowded(const std::vector<WorkerLoad>& loads);
   // Returns whether the active workers' loads should be made even.
   bool UpdateActiveCount(TimePoint now, const std::vector<WorkerLoad>& loads);
 
@@ -76,6 +79,7 @@ class WorkerBalancer {
   // By active worker.
   std::vector<size_t> link_counts_;
   bool is_crowded_ = false;
+  size_t crowded_interval_count_ = 0;
   size_t saturated_interval_count_ = 0;
   // The last time at which the load needed all active workers.
   TimePoint last_needed_time_;

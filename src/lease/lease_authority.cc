@@ -83,12 +83,14 @@ LeaseAuthority::ChangePosition LeaseAuthority::AddChange(KeyLister list_keys, st
                                                          VolumeId volume) {
   UnappliedChange& change = unapplied_changes_.emplace_back(runtime_.Now(), std::move(list_keys), volume);
   if (keys) change.name_keys = std::move(keys->name_keys);
+  unknown_names_count_ += !keys;
   SetKeys(change, keys ? std::move(keys->keys) : change.list_keys());
   return std::prev(unapplied_changes_.end());
 }
 
 void LeaseAuthority::RemoveChange(ChangePosition position) {
   SetKeys(*position, {});
+  unknown_names_count_ -= !position->name_keys;
   unapplied_changes_.erase(position);
 }
 
@@ -141,6 +143,7 @@ void LeaseAuthority::MarkApplied(UnappliedChange& change) {
   SetKeys(change, {});
   std::vector<LeaseKey> shared_names = change.name_keys.value_or(std::vector<LeaseKey>());
   std::erase_if(shared_names, [this](LeaseKey key) { return !unapplied_key_counts_.contains(key); });
+  if (shared_names.empty() && unknown_names_count_ == 0) return;
   for (UnappliedChange& other : unapplied_changes_) {
     if (&other == &change || (other.name_keys && other.name_keys->empty())) continue;
     if (!change.name_keys || !other.name_keys ||
@@ -175,6 +178,7 @@ void LeaseAuthority::MarkChanged(std::span<const LeaseKey> keys) {
     histories_.resize(2 * size);
     std::copy_n(histories_.begin(), size, histories_.begin() + static_cast<ptrdiff_t>(size));
   }
+  for (const LeaseKey key : keys) __builtin_prefetch(&GetHistory(key), /*rw=*/1);
   for (const LeaseKey key : keys) GetHistory(key).change_time = now;
 }
 

@@ -172,6 +172,7 @@ class LeaseAuthority {
   std::map<VolumeId, TimePoint> volume_change_times_;  // Of each volume's last RunVolumeChange.
   std::map<VolumeId, TimePoint> first_tree_times_;     // Of each volume's first GrantTree.
   std::list<UnappliedChange> unapplied_changes_;       // Oldest first.
+  size_t unknown_names_count_ = 0;                     // Of those, how many have no `name_keys`.
   absl::flat_hash_map<LeaseKey, uint32_t> unapplied_key_counts_;
 };
 

@@ -5,20 +5,23 @@
 namespace rowan {
 namespace {
 
-// Entries applied before other events get a turn.
+// These bound the apply before other events, such as reads and the acknowledgements of later entries, get a turn.
 constexpr size_t kMaxEntriesPerStep = 256;
+constexpr Duration kMinApplyDuration = 1ms;
+constexpr Duration kMaxApplyDuration = 20ms;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMaxCheckpointDelay = 30s;
 
 }  // namespace
 
-GroupRunner::AppliedState::AppliedState(StateStore opened_store, const GroupConfig& config)
+GroupRunner::AppliedState::AppliedState(StateStore opened_store, const GroupConfig& config, Metrics& metrics)
     : store(std::move(opened_store)),
       observed_store(*store.records),
       loaded_store(observed_store),
       cache(loaded_store),
       machine(config.create_state_machine(cache)),
-      applied(store.checkpoint.position) {}
+      applied(store.checkpoint.position),
+      lookahead(*store.records, loaded_store, *machine, metrics) {}
 
 GroupRunner::GroupRunner(HostContext& host, GroupConfig config)
     : host_(host),
@@ -109,6 +112,7 @@ void GroupRunner::RunStep() {
   RecordCommitTimes(output.commit_index);
   ApplyCommitted(output.commit_index);
   if (!state_->cache.status().ok()) return Fail(state_->cache.status());
+  if (has_store()) state_->lookahead.Advance(core_->log(), state_->applied.index);
   PublishLeadership();
   if (!core_->is_leader()) return snapshot_senders_.Cancel();
 
@@ -128,27 +132,42 @@ void GroupRunner::RecordCommitTimes(LogIndex commit_index) {
   }
 }
 
+// However long the other events take, the apply gets a third of the loop's time.
+TimePoint GroupRunner::GetApplyDeadline() {
+  const TimePoint now = host_.runtime.Now();
+  const Duration pause = now - std::exchange(apply_pause_time_, std::nullopt).value_or(now);
+  // The successor is about to campaign, which would leave the outcomes of the remaining proposals unknown.
+  if (core_->is_transferring()) return now + kMaxApplyDuration;
+  return now + std::clamp(pause / 2, kMinApplyDuration, kMaxApplyDuration);
+}
+
 void GroupRunner::ApplyCommitted(LogIndex commit_index) {
   LogPosition& applied = state_->applied;
   if (!has_store() || is_installing_snapshot_ || applied.index >= commit_index) return;
   const LogIndex last_index = PreloadEntries(std::min(commit_index, applied.index + kMaxEntriesPerStep));
   if (last_index == applied.index) return;
-  while (applied.index < last_index) {
+  const TimePoint deadline = GetApplyDeadline();
+  for (TimePoint now = TimePoint::min(); applied.index < last_index && now < deadline;) {
     const LogIndex index = applied.index + 1;
     const LogEntry& entry = core_->log().GetEntry(index);
     const Buffer* command = std::get_if<Buffer>(&entry.content);
-    std::any result = command ? state_->machine->Apply(index, *command) : std::any();
+    std::any result = command ? state_->lookahead.Apply({entry.term, index}, *command) : std::any();
     if (!state_->cache.status().ok()) return;  // The result rests on a failed read.
     applied = {entry.term, index};
     ++applied_entry_count_;
+    now = host_.runtime.Now();
     if (!proposals_.empty() && proposals_.front().position == applied) {
       proposals_.front().result.Set(std::move(result));
-      apply_waits_.RecordSince(proposals_.front().commit_time);
+      apply_waits_.Record(now - proposals_.front().commit_time);
       proposals_.pop_front();
       --committed_proposal_count_;
     }
   }
-  if (applied.index < commit_index) ScheduleStep();
+  state_->machine->FinishApplying();
+  if (applied.index < commit_index) {
+    apply_pause_time_ = host_.runtime.Now();
+    ScheduleStep();
+  }
   read_progressed_.NotifyAll();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
 }
@@ -190,7 +209,7 @@ Task<Status> GroupRunner::ConfirmLeadership() {
   const Term term = GetLeaderTerm();
   if (!term) co_return MakeNotLeaderError();
   const TimePoint start_time = host_.runtime.Now();
-  const LogIndex read_index = core_->commit_index();
+  const LogIndex read_index = state_->machine->IsReadOnFollowers() ? core_->commit_index() : LogIndex();
   const uint64_t round = core_->replicator().RequestRound();
   ScheduleStep();
   while (confirmed_round_ < round || state_->applied.index < read_index) {

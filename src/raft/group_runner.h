@@ -12,6 +12,7 @@
 #include <memory>
 #include <optional>
 
+#include "raft/entry_lookahead.h"
 #include "raft/loaded_record_store.h"
 #include "raft/log_archive.h"
 #include "raft/raft_core.h"
@@ -77,7 +78,7 @@ class GroupRunner : public RaftGroup {
  private:
   // A store and what is built on it.
   struct AppliedState {
-    AppliedState(StateStore opened_store, const GroupConfig& config);
+    AppliedState(StateStore opened_store, const GroupConfig& config, Metrics& metrics);
 
     StateStore store;
     ObservedStore observed_store;
@@ -85,6 +86,7 @@ class GroupRunner : public RaftGroup {
     WriteBehindStore cache;
     std::unique_ptr<StateMachine> machine;
     LogPosition applied;
+    EntryLookahead lookahead;
   };
 
   struct Proposal {
@@ -103,6 +105,7 @@ class GroupRunner : public RaftGroup {
   Task<> RunSteps();
   void RunStep();
   void RecordCommitTimes(LogIndex commit_index);
+  TimePoint GetApplyDeadline();
   void ApplyCommitted(LogIndex commit_index);
   void PublishLeadership();
   Task<> PrepareTransfer();
@@ -172,6 +175,7 @@ class GroupRunner : public RaftGroup {
   LogIndex log_trim_index_;
 
   bool is_step_scheduled_ = false;
+  std::optional<TimePoint> apply_pause_time_;  // Set while committed entries wait for the next step.
   Term published_leader_term_;
   uint64_t confirmed_round_ = 0;
   std::deque<Proposal> proposals_;

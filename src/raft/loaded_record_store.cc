@@ -14,7 +14,14 @@ void LoadedRecordStore::RunWithRecords(const LoadedRecords& records, const std::
   records_ = nullptr;
 }
 
+const std::optional<std::string>* LoadedRecordStore::FindLoaded(std::string_view key) const {
+  if (records_ == nullptr || records_->validity.expired()) return nullptr;
+  const auto found = records_->values.find(absl::string_view(key.data(), key.size()));
+  return found != records_->values.end() ? &found->second : nullptr;
+}
+
 Result<std::optional<std::string>> LoadedRecordStore::Get(std::string_view key) {
+  if (const std::optional<std::string>* loaded = FindLoaded(key)) return *loaded;
   Result<std::optional<std::string>> value = store_.GetCached(key);
   if (value.code() != ErrorCode::kWouldBlock) return value;
   ++blocking_read_count_;
@@ -23,10 +30,7 @@ Result<std::optional<std::string>> LoadedRecordStore::Get(std::string_view key) 
 
 Result<std::optional<std::string>> LoadedRecordStore::GetCached(std::string_view key) {
   if (records_ == nullptr) return store_.GetCached(key);
-  if (!records_->validity.expired()) {
-    const auto found = records_->values.find(absl::string_view(key.data(), key.size()));
-    if (found != records_->values.end()) return found->second;
-  }
+  if (const std::optional<std::string>* loaded = FindLoaded(key)) return *loaded;
   if (has_missed_) return MakeError(ErrorCode::kWouldBlock);
   Result<std::optional<std::string>> value = store_.GetCached(key);
   has_missed_ = value.code() == ErrorCode::kWouldBlock;

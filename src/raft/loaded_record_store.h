@@ -26,9 +26,9 @@ class LoadedRecordStore final : public StoreDecorator {
 
   // Call it before a load into `records`. Drops their values if those are outdated.
   void BeginLoad(LoadedRecords& records) const;
-  // Calls `read`, during which GetCached answers from `records`. After its first miss, it no longer searches the
-  // store's cache: the caller must wait for a load anyway, and the search costs the loop more than the value's
-  // decoding.
+  // Calls `read`, during which Get and GetCached answer from `records`. After its first miss, GetCached no longer
+  // searches the store's cache: the caller must wait for a load anyway, and the search costs the loop more than the
+  // value's decoding.
   void RunWithRecords(const LoadedRecords& records, const std::function<void()>& read);
   // The calls of Get that have waited for the disk since the last call of this function.
   uint64_t TakeBlockingReadCount() { return std::exchange(blocking_read_count_, 0); }
@@ -38,6 +38,8 @@ class LoadedRecordStore final : public StoreDecorator {
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override;
 
  private:
+  const std::optional<std::string>* FindLoaded(std::string_view key) const;
+
   std::shared_ptr<const Empty> validity_ = std::make_shared<Empty>();
   const LoadedRecords* records_ = nullptr;  // Set during RunWithRecords.
   bool has_missed_ = false;

@@ -58,8 +58,9 @@ class RaftGroup {
   // Appends `command` when the task starts, and completes with StateMachine::Apply's result. Concurrent proposals
   // share flushes and messages. Errors: kNotLeader, kUnavailable (too much is uncommitted), kOutcomeUnknown.
   virtual Task<Result<std::any>> Propose(Buffer command) = 0;
-  // ReadIndex: succeeds once a quorum round that began after this call has confirmed the term, and everything that
-  // was committed before the call is applied. Concurrent calls share rounds. Errors: kNotLeader, kUnavailable.
+  // ReadIndex: succeeds once a quorum round that began after this call has confirmed the term, and every entry is
+  // applied of which a client can have learned before the call (StateMachine::IsReadOnFollowers). Concurrent calls
+  // share rounds. Errors: kNotLeader, kUnavailable.
   virtual Task<Status> ConfirmLeadership() = 0;
   // On the leader: what each other voter answers to GetTermRequest for as long as it is in this term.
   virtual std::vector<TermReport> ListExpectedTermReports() const = 0;

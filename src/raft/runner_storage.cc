@@ -12,6 +12,7 @@ constexpr Duration kMaxReopenDelay = 5s;
 constexpr Duration kFullDiskRetryDelay = 100ms;
 // Ends the flushing in advance of a checkpoint if new entries make records dirty as fast.
 constexpr size_t kMaxPartialFlushCount = 2048;
+constexpr Duration kMaxFlushDuration = 10ms;  // In one turn.
 // Spare segments let the log continue on a disk that another program has filled.
 constexpr size_t kLowSpaceSpareSegmentCount = 2;
 
@@ -40,7 +41,7 @@ Task<Status> GroupRunner::OpenStorage() {
   core_ = std::make_unique<RaftCore>(std::move(core_config), std::move(recovered), runtime.metrics());
   core_->SetDesiredMembers(desired_members_);
   core_->SetDesiredWitnesses(desired_witnesses_);
-  state_ = std::make_unique<AppliedState>(std::move(store), config_);
+  state_ = std::make_unique<AppliedState>(std::move(store), config_, host_.runtime.metrics());
   core_->SetNeedsSnapshot(!has_store());
   if (has_store()) {
     core_->RecordCheckpoint(state_->store.checkpoint);
@@ -87,7 +88,7 @@ Task<> GroupRunner::ReopenAfterFailures() {
     const Semaphore::Permit permit = co_await store_mutex_.Acquire();
     (void)co_await snapshot_receiver_.Abort();  // RemoveOlder deletes what this leaves.
     co_await host_.runtime.Yield();             // Those who wait for leadership_changed run first.
-    state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_);
+    state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_, host_.runtime.metrics());
     while (!is_running()) {
       co_await backoff.Wait();
       const Status status = co_await OpenStorage();
@@ -173,8 +174,14 @@ Task<> GroupRunner::RunCheckpoints() {
 Task<Status> GroupRunner::WriteCheckpoint() {
   const Semaphore::Permit permit = co_await store_mutex_.Acquire();
   if (!is_running() || !IsCheckpointDue()) co_return Status();
+  TimePoint turn_deadline = TimePoint::min();
   for (size_t count = 0; count < kMaxPartialFlushCount && state_->machine->FlushCachesPartly(); ++count) {
+    const TimePoint pause_time = host_.runtime.Now();
+    if (pause_time < turn_deadline) continue;
     co_await host_.runtime.Yield();
+    // Long turns of the loop make more records dirty, which the flushing must outpace.
+    const TimePoint now = host_.runtime.Now();
+    turn_deadline = now + std::min((now - pause_time) / 2, kMaxFlushDuration);
     if (!is_running()) co_return Status();
   }
   LogBase checkpoint = core_->log().MakeBase(state_->applied.index);
@@ -229,7 +236,7 @@ Task<Status> GroupRunner::DeleteObsoleteStores(bool is_store_redundant) {
     if (!is_store_redundant || !core_->LacksCommittedEntries()) co_return Status();
     LogWarning("group {}: deleting the store at index {} to make room for a snapshot", config_.id,
                state_->applied.index);
-    state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_);
+    state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_, host_.runtime.metrics());
     core_->SetNeedsSnapshot(true);
   }
   co_return co_await store_directory_.RemoveAllButNewest();
@@ -251,7 +258,7 @@ Task<Status> GroupRunner::InstallSnapshot() {
 
   snapshot_senders_.Cancel();
   core_->StepDown();
-  state_ = std::make_unique<AppliedState>(*std::move(store), config_);
+  state_ = std::make_unique<AppliedState>(*std::move(store), config_, host_.runtime.metrics());
   core_->SetNeedsSnapshot(false);
   core_->RecordCheckpoint(checkpoint);
   log_trim_index_ = checkpoint.position.index;

@@ -259,6 +259,12 @@ std::optional<std::string> WriteBehindStore::Get(std::string_view key) {
   return std::nullopt;
 }
 
+void WriteBehindStore::Prefetch(std::string_view key) const {
+  const HashedKey hashed_key = HashedKey::Create(key);
+  state_->overlay.active->index.Prefetch(hashed_key);
+  state_->overlay.frozen->index.Prefetch(hashed_key);
+}
+
 void WriteBehindStore::Scan(std::string_view begin, std::string_view end, const Visitor& visitor) {
   if (!IsBeforeEnd(begin, end)) return;
   state_->IndexSnapshotRanges();

@@ -28,6 +28,8 @@ class WriteBehindStore {
   ~WriteBehindStore();
 
   std::optional<std::string> Get(std::string_view key);
+  // Starts to move what Get(key) reads first into the CPU's cache.
+  void Prefetch(std::string_view key) const;
   // Visits keys in [begin, end) in ascending order; an empty `end` is unbounded.
   void Scan(std::string_view begin, std::string_view end, const Visitor& visitor);
   void Put(std::string_view key, std::string_view value);

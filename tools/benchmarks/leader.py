@@ -10,6 +10,7 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -90,9 +91,13 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
     command = [arguments.program, cluster.config, shard.removeprefix("shard-"), volume["id"], arguments.threads,
                arguments.gateways, arguments.files]
     with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as driver:
-        for name in ["fill", *arguments.phases]:
+        for index, name in enumerate(["fill", *arguments.phases]):
+            if arguments.kill_leader and index == len(arguments.phases):
+                del pids["leader"]
+                threading.Timer(arguments.duration / 2, cluster.kill_nodes, [leader]).start()
             query_rate, mutation_rate, mutations = PHASES.get(name, (0, 0, ""))
-            run_phase(driver, pids, addresses[leader] if arguments.waits else None, name, {
+            http_address = addresses[leader] if arguments.waits and "leader" in pids else None
+            run_phase(driver, pids, http_address, name, {
                 "seconds": arguments.duration, "query_rate": query_rate * arguments.load,
                 "mutation_rate": mutation_rate * arguments.load, "query_batch": arguments.query_batch,
                 "commit_batch": arguments.commit_batch, "mutations": mutations, "skew": arguments.skew,
@@ -116,6 +121,8 @@ def main() -> None:
     parser.add_argument("--commit-batch", type=int, default=32)
     parser.add_argument("--leases", action="store_true", help="the gateways hold leases, but still send every query")
     parser.add_argument("--snapshots", action="store_true", help="take a snapshot after each phase")
+    parser.add_argument("--kill-leader", action="store_true",
+                        help="in the middle of the last phase, whose longest latencies are then the stall")
     parser.add_argument("--waits", action="store_true", help="print where the requests wait at the leader")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the nodes")
     parser.add_argument("--program", default=Path(ROWAN_BINARY).parent / "tests/leader_benchmark")

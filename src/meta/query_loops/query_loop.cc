@@ -13,6 +13,10 @@ constexpr Duration kMaxReplicaReadDuration = 10ms;
 constexpr size_t kQueriesPerClockRead = 16;
 // The batches in flight bound the messages to the shard's loop, however many gateways there are.
 constexpr BatcherOptions kConfirmationOptions{.max_in_flight = 3, .timeout = 10s};
+// Many gateways send small batches, for which the sockets take more than half of a loop. Each commit needs several
+// turns of the shard's loop, so their links leave it long before it is saturated (journal/commit-pipeline.md).
+constexpr size_t kCrowdedLinkCount = 32;
+constexpr double kCrowdedUtilization = 0.45;
 
 // The shard's loop as a worker. Its handlers are registered already.
 class ShardLoop final : public Worker {};
@@ -34,7 +38,12 @@ std::unique_ptr<WorkerGroup> QueryLoop::CreateGroup(NodeContext context, GroupId
     return std::make_unique<QueryLoop>(loop_context, group, service, options);
   };
   const auto stays_on_main_loop = [context](const PeerIdentity& peer) { return IsMetaServer(context.cluster, peer); };
-  return std::make_unique<WorkerGroup>(context, options.workers, create_worker, stays_on_main_loop);
+  WorkerOptions workers = options.workers;
+  if (workers.crowded_link_count == 0) {
+    workers.crowded_link_count = kCrowdedLinkCount;
+    workers.crowded_utilization = kCrowdedUtilization;
+  }
+  return std::make_unique<WorkerGroup>(context, workers, create_worker, stays_on_main_loop);
 }
 
 QueryLoop::QueryLoop(NodeContext context, GroupId group, Remote<ReplicaService> service, const ShardOptions& options)

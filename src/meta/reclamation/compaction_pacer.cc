@@ -104,6 +104,11 @@ size_t CompactionPacer::GetPagesPerTurn() const {
   return static_cast<size_t>(std::lerp(1.0, kEagerPagesPerTurn, GetUrgency()));
 }
 
+Duration CompactionPacer::GetRequestTime(Duration scan_duration) const {
+  constexpr int kLazyRequestTimePerScanTime = 8;
+  return GetPause(kLazyRequestTimePerScanTime * scan_duration);
+}
+
 Duration CompactionPacer::GetPause(Duration step_duration) const {
   return std::chrono::duration_cast<Duration>(step_duration * (1 - GetUrgency()));
 }

@@ -34,6 +34,8 @@ class CompactionPacer {
   size_t GetConcurrentStepCount() const;
   // The pages that a scan reads without yielding. A turn of an overloaded loop takes much longer than a page.
   size_t GetPagesPerTurn() const;
+  // How long a busy loop serves its requests after a scan that took `scan_duration`. It is 0 from kEagerStoreFill on.
+  Duration GetRequestTime(Duration scan_duration) const;
   // The pause after a step that took `step_duration`: as long as the step up to kLazyStoreFill, and none from
   // kEagerStoreFill on.
   Duration GetPause(Duration step_duration) const;

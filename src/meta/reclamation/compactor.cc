@@ -23,6 +23,18 @@ constexpr Duration kMaxPublishDelay = 2s;
 constexpr uint64_t kMinPublishGarbageBytes = 4 * kMiB;
 constexpr size_t kMaxPagesPerStep = 256;
 constexpr size_t kMaxPackedBytes = kMiB;
+// A turn of the loop that is shorter has had hardly any other work.
+constexpr Duration kMinBusyTurnDuration = 200us;
+
+// Yields once, and again for up to `max_duration` while the loop has other work.
+Task<> YieldWhileBusy(Runtime& runtime, Duration max_duration) {
+  const TimePoint deadline = runtime.Now() + max_duration;
+  TimePoint turn_time;
+  do {
+    turn_time = runtime.Now();
+    co_await runtime.Yield();
+  } while (runtime.Now() - turn_time >= kMinBusyTurnDuration && runtime.Now() < deadline);
+}
 
 uint32_t SumLengths(const CompactionCandidate& candidate) {
   return static_cast<uint32_t>(volume::SumLengths(candidate.extents));
@@ -162,13 +174,15 @@ Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
     for (size_t page_count = 0; has_more_work && page_count < kMaxPagesPerStep &&
                                 candidate_bytes < limits.window_bytes && runtime.Now() < start_time + kMaxScanDuration;
          ++page_count) {
+      const TimePoint page_time = runtime.Now();
       ROWAN_CO_ASSIGN_OR_RETURN(std::optional<Candidates> page, co_await shard_.RunScan(find_candidates));
       has_more_work = page.has_value();
       if (!page) break;
       for (CompactionCandidate& candidate : *page) {
         candidate_bytes += SumLengths(candidates.emplace_back(std::move(candidate)));
       }
-      if ((page_count + 1) % pacer_.GetPagesPerTurn() == 0) co_await runtime.Yield();
+      if ((page_count + 1) % pacer_.GetPagesPerTurn() != 0) continue;
+      co_await YieldWhileBusy(runtime, std::min(pacer_.GetRequestTime(runtime.Now() - page_time), kMaxScanDuration));
     }
     Candidates step_candidates;
     for (size_t step_bytes = 0; step_bytes < limits.window_bytes && step_candidates.size() < candidates.size();) {

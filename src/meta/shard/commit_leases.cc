@@ -7,15 +7,22 @@
 
 namespace rowan {
 
-MutationKeys ListMutationKeys(ShardState& state, const LeaseAuthority& leases, const std::vector<Mutation>& mutations) {
+MutationKeys ListMutationKeys(ShardState& state, const LeaseAuthority& leases, const std::vector<Mutation>& mutations,
+                              bool may_have_applied) {
+  bool skips_child = false;
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
-    const Result<Answer> child = state.queries().AnswerQuery({.view = {volume}, .query = lookup}).answer;
-    return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
+    return skips_child ? InodeId() : state.queries().FindChild(volume, lookup.directory, lookup.name);
   };
-  state.queries().PrefetchNames(mutations);
+  const auto has_existing_name = [](const Mutation& mutation) {
+    return std::holds_alternative<RemoveEntry>(mutation.operation) ||
+           std::holds_alternative<RenameEntry>(mutation.operation);
+  };
+  if (std::ranges::any_of(mutations, has_existing_name)) state.queries().PrefetchNames(mutations);
   MutationKeys keys;
   keys.end_indexes.reserve(mutations.size());
   for (const Mutation& mutation : mutations) {
+    // A create fails if its name exists, and then changes nothing.
+    skips_child = !may_have_applied && std::holds_alternative<CreateInode>(mutation.operation);
     AppendChangedKeys(mutation, find_child, keys.all.keys);
     if (leases.MayHaveTreeLeases(mutation.volume)) AppendTreeKeys(state, mutation, keys.all.keys);
     const size_t key_count = keys.all.keys.size();

@@ -15,7 +15,9 @@ struct MutationKeys {
   std::vector<size_t> end_indexes;  // For each mutation, where its keys end in `all.keys`.
 };
 
-MutationKeys ListMutationKeys(ShardState& state, const LeaseAuthority& leases, const std::vector<Mutation>& mutations);
+// With `may_have_applied`, they include the keys of the inodes that `mutations` have created.
+MutationKeys ListMutationKeys(ShardState& state, const LeaseAuthority& leases, const std::vector<Mutation>& mutations,
+                              bool may_have_applied = false);
 bool IsVolumeHeld(ShardState& state, VolumeId volume);
 
 // Starts the revocations and probes of `mutations`. If they would not all wait for the same holders or holds, it

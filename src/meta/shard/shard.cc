@@ -5,6 +5,7 @@
 #include "meta/shard/released_layout.h"
 #include "raft/entry_encoding.h"
 #include "volume/map/keys.h"
+#include "volume/shard/new_record_keys.h"
 
 namespace rowan {
 namespace {
@@ -19,6 +20,13 @@ bool IsBackgroundStep(const ShardOperation& operation) {
          std::holds_alternative<CountDirectoriesCommand>(operation);
 }
 
+std::any PrepareCommand(const Buffer& encoded_command, std::vector<std::string>& keys) {
+  Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
+  if (!command.ok()) return {};
+  volume::AppendNewRecordKeys(*command, keys);
+  return *std::move(command);
+}
+
 class ShardStateMachine final : public StateMachine {
  public:
   ShardStateMachine(GroupId group, WriteBehindStore& store, ShardStateOptions options)
@@ -26,17 +34,26 @@ class ShardStateMachine final : public StateMachine {
 
   std::any Apply(LogIndex index, const Buffer& encoded_command) override {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
-    if (command.ok()) {
-      std::any result = state_->Apply(*command);
-      if (IsBackgroundStep(command->operation)) is_step_touched_ = false;
-      const auto* comparison = std::get_if<CompareReplicasCommand>(&command->operation);
-      if (comparison != nullptr && !comparison->are_equal) map_checks_.StartShardCheck(comparison->comparison_id);
-      return result;
-    }
+    if (command.ok()) return Apply(*command);
     // Skipping an entry that other members apply would make this one diverge.
     store_.SetError(MakeError(ErrorCode::kNotSupported, "log entry {} is of an unknown format", index));
     return {};
   }
+
+  std::any Apply(const ShardCommand& command) {
+    std::any result = state_->ApplyWithoutPublishing(command);
+    if (IsBackgroundStep(command.operation)) is_step_touched_ = false;
+    const auto* comparison = std::get_if<CompareReplicasCommand>(&command.operation);
+    if (comparison != nullptr && !comparison->are_equal) map_checks_.StartShardCheck(comparison->comparison_id);
+    return result;
+  }
+
+  CommandPreparer GetCommandPreparer() const override { return PrepareCommand; }
+  std::any ApplyPrepared(LogIndex /*index*/, const std::any& command) override {
+    return Apply(std::any_cast<const ShardCommand&>(command));
+  }
+  void FinishApplying() override { state_->Publish(); }
+  bool IsReadOnFollowers() const override { return false; }
 
   void TouchRecords(const Buffer& encoded_command) override {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);

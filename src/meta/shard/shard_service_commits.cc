@@ -73,7 +73,9 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   const LeaseReturn lease_return = std::exchange(request.lease_return, {});
   leadership_->leases->HandleReturn(lease_return);
   std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  const auto list_keys = [&] { return ListMutationKeys(shard_.state(), *leases, request.mutations).all.keys; };
+  const auto list_keys = [&] {
+    return ListMutationKeys(shard_.state(), *leases, request.mutations, /*may_have_applied=*/true).all.keys;
+  };
   co_await shard_.group().PreloadRecords(list_keys);
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   const Term term = leadership_->term;

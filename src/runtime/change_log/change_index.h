@@ -55,6 +55,7 @@ class ChangeIndex {
   void RetainSegment(const ChangeRange& range);
   // Null if `key` has no change.
   const Change* Find(HashedKey key) const;
+  void Prefetch(HashedKey key) const { latest_.prefetch(key); }
   // Call it after the last Add, and before the three below.
   void FinishAdding();
   // In ascending order of keys. Once nothing is added any more, another thread may call it, also while cursors run.

@@ -376,11 +376,14 @@ class RocksDbStore final : public KeyValueStore {
   Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {
     rocksdb::WriteBatch batch;
     absl::flat_hash_set<std::string_view> written_keys;
+    // As a checkpoint's are. No key is then repeated.
+    const bool is_ascending =
+        std::ranges::adjacent_find(updates, std::greater_equal(), &KeyValueUpdate::key) == updates.end();
     for (const auto& [key, value] : updates) {
       // Many keys, such as temporary names, are created and deleted between two writes. Their tombstones would slow
       // scans and trigger compactions.
       if (!value && !written_keys.contains(key) && IsKnownAbsent(key)) continue;
-      if (value) written_keys.insert(key);
+      if (value && !is_ascending) written_keys.insert(key);
       ROWAN_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key), database_->GetName()));
     }
     rocksdb::WriteOptions options;

@@ -4,13 +4,12 @@
 // a shard have different caches, and must have equal stores after Flush.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <deque>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "base/hashed_pointer_set.h"
 #include "base/partitioned_hash_table.h"
 #include "volume/map/inode_charge.h"
 #include "volume/map/map_options.h"
@@ -127,8 +126,11 @@ class RecordCache {
   void Clear() {
     while (total_bytes_ > 0) AdvanceClock();
   }
-  // Writes up to `max_count` dirty entries. Returns true if some are left.
-  bool Flush(size_t max_count = SIZE_MAX);
+  // Writes all dirty entries.
+  void Flush() { WriteDirtyEntries(0, dirty_entries_.size()); }
+  // Writes up to `max_count` of them, in passes, so that one that keeps changing is written once per pass. Returns
+  // false instead if so few are left that Flush is short.
+  bool FlushPartly(size_t max_count);
   // Writes the dirty entries whose keys `is_urgent` accepts. It examines a rejected entry only once while that stays
   // dirty, so every call must pass the same function.
   void FlushUrgent(bool (*is_urgent)(std::string_view key));
@@ -138,39 +140,16 @@ class RecordCache {
   }
 
  private:
-  // Equals every entry that the index compares it with, so that a lookup does not read the entry.
-  struct KeyProbe {
-    std::string_view key;
-  };
-
-  static std::string_view GetKey(KeyProbe probe) { return probe.key; }
-  static std::string_view GetKey(std::string_view key) { return key; }
-  static std::string_view GetKey(const CacheEntry* entry) { return entry->key.view(); }
-  struct KeyHash {
-    using is_transparent = void;
-    // Debian's Abseil has no hash of its own for std::string_view, and would use the slower std::hash.
-    size_t operator()(const auto& value) const {
-      const std::string_view key = GetKey(value);
-      return absl::Hash<absl::string_view>()({key.data(), key.size()});
-    }
-  };
-  struct KeyEqual {
-    using is_transparent = void;
-    bool operator()(CacheEntry* /*entry*/, KeyProbe /*probe*/) const { return true; }
-    bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
-  };
-
-  CacheEntry* FindInIndex(const auto& key) const {
-    const auto& partition = index_.GetPartition(key);
-    const auto found = partition.find(key);
-    return found != partition.end() ? *found : nullptr;
-  }
+  static size_t HashKey(std::string_view key);
+  CacheEntry* FindInIndex(std::string_view key) const;
   CacheEntry* Find(const Key& key) {
     CacheEntry* entry = FindInIndex(key.view());
     if (entry != nullptr) entry->was_used_ = true;
     return entry;
   }
   CacheEntry& Insert(std::unique_ptr<CacheEntry> entry);
+  void RemoveFromIndex(const CacheEntry& entry);
+  void WriteDirtyEntries(size_t begin_index, size_t end_index);
   void SwapDirtyEntries(size_t left_index, size_t right_index);
   void AdvanceClock();
 
@@ -178,9 +157,10 @@ class RecordCache {
   CacheBudget::Account account_;
   size_t total_bytes_ = 0;
   std::deque<std::unique_ptr<CacheEntry>> clock_;
-  PartitionedHashTable<absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual>> index_;
+  PartitionedHashTable<HashedPointerSet<CacheEntry>> index_;
   std::vector<CacheEntry*> dirty_entries_;
-  size_t deferred_count_ = 0;  // FlushUrgent has rejected this many first elements of `dirty_entries_`.
+  size_t unflushed_count_ = 0;  // The present pass of FlushPartly has yet to write this many first elements.
+  size_t deferred_count_ = 0;   // FlushUrgent has rejected this many first elements of `dirty_entries_`.
   // Loaded after a miss of WriteBehindStore::RunWithoutDisk, and so never found again.
   std::vector<std::unique_ptr<CacheEntry>> void_entries_;
 };

@@ -46,6 +46,15 @@ void RecordPrefetcher::PrefetchForMutations(std::span<const Mutation> mutations)
   PrefetchSessions(mutations);
 }
 
+void RecordPrefetcher::PrefetchNewInodes(std::span<const Mutation> mutations, VolumeId volume, InodeId last_inode) {
+  for (const Mutation& mutation : mutations) {
+    if (mutation.volume == volume && std::holds_alternative<CreateInode>(mutation.operation)) {
+      AddInode(volume, ++last_inode);
+    }
+  }
+  PrefetchInodes(0);
+}
+
 void RecordPrefetcher::PrefetchSessions(std::span<const Mutation> mutations) {
   if (mutations.size() < 2) return;
   for (const Mutation& mutation : mutations.first(std::min(mutations.size(), kMaxTargetCount))) {
@@ -101,6 +110,7 @@ void RecordPrefetcher::PrefetchEntries() {
     const std::vector<const CacheEntry*> entries = cache_.Prefetch(keys_);
     for (size_t index = 0; index < entries.size(); ++index) {
       const CacheEntry* entry = entries[index];
+      if (entry == nullptr) cache_.store().Prefetch(keys_[index]);
       if (entry == nullptr || entry->key.view() != keys_[index].view() || !entry->exists()) continue;
       const InodeId inode = static_cast<const Cached<Entry>*>(entry)->value.inode;
       inode_keys.push_back(MakeVolumeKey(targets_[index].volume, VolumeTable::kLive, RecordKey{Inode::kKind, inode}));

@@ -16,6 +16,8 @@ class RecordPrefetcher {
 
   void PrefetchForQueries(std::span<const ViewQuery> queries);
   void PrefetchForMutations(std::span<const Mutation> mutations);
+  // Where the inodes will be inserted that `mutations` create in `volume`, whose highest one is `last_inode`.
+  void PrefetchNewInodes(std::span<const Mutation> mutations, VolumeId volume, InodeId last_inode);
   // Only the directory entries that `mutations` name, and the inodes behind them.
   void PrefetchNames(std::span<const Mutation> mutations);
 

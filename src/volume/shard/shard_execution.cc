@@ -167,7 +167,12 @@ Result<CommitResponse> CommandExecutor::Execute(const CommitCommand& command) {
   const Status attachment_status = shard_.lifecycle.CheckGeneration(command.node, command.generation);
   CommitResponse response;
   response.mutation_results.reserve(command.mutations.size());
-  shard_.prefetcher.PrefetchForMutations(command.mutations);
+  if (command.mutations.size() > 1) {
+    if (const auto found = shard_.volumes.find(command.mutations.front().volume); found != shard_.volumes.end()) {
+      shard_.prefetcher.PrefetchNewInodes(command.mutations, found->first, found->second.header.last_inode);
+    }
+    shard_.prefetcher.PrefetchForMutations(command.mutations);
+  }
   for (const Mutation& mutation : command.mutations) {
     response.mutation_results.push_back(ExecuteMutation(mutation, command, attachment_status));
     shard_.cache.Trim();

@@ -192,6 +192,18 @@ std::string ShardQueries::FindDirectoryPath(View view, InodeId inode) {
   return RemoveBranchTag(top) != kRootInode ? "..." + path : path.empty() ? "/" : path;
 }
 
+InodeId ShardQueries::FindChild(VolumeId id, InodeId directory, std::string_view name) {
+  shard_.cache.Trim();
+  const auto found = shard_.volumes.find(id);
+  if (found == shard_.volumes.end()) return {};
+  LiveVolume& volume = found->second;
+  const Version visible_snapshot = volume.header.backup.visible_snapshot;
+  const Entry* entry =
+      volume.map.Find<Entry>(visible_snapshot ? visible_snapshot : volume.map.GetHidingSnapshot(directory), directory,
+                             ComputeCookie(directory, name));
+  return entry != nullptr && entry->name == name ? entry->inode : InodeId();
+}
+
 Result<const HistoryState*> ShardQueries::FindDifferenceHistory(const ReadDifferenceRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
   ROWAN_RETURN_IF_ERROR(

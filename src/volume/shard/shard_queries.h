@@ -60,6 +60,8 @@ class ShardQueries {
   std::vector<InodeId> ListAncestors(VolumeId id, InodeId directory);
   // As in FindDirectoryPathsRequest.
   std::string FindDirectoryPath(View view, InodeId inode);
+  // The inode that a LookupQuery of the live volume would find, or InodeId().
+  InodeId FindChild(VolumeId volume, InodeId directory, std::string_view name);
   // The page examines at most `max_count` records.
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request, size_t max_count = SIZE_MAX);
   // Returns the state of the volume's history, if that has the snapshots of `request`.

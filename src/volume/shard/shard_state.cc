@@ -6,7 +6,7 @@
 namespace rowan {
 namespace {
 
-constexpr size_t kRecordsPerPartialFlush = 128;
+constexpr size_t kRecordsPerPartialFlush = 1024;
 
 }  // namespace
 
@@ -19,12 +19,19 @@ ShardState::ShardState(std::unique_ptr<volume::LiveShard> shard) : shard_(std::m
 ShardState::~ShardState() = default;
 
 std::any ShardState::Apply(const ShardCommand& command) {
-  std::any result = volume::ApplyCommand(*shard_, command);
-  if (shard_->store.HasReplicas()) {
-    FlushReplicatedRecords();
-    shard_->store.Publish();
-  }
+  std::any result = ApplyWithoutPublishing(command);
+  Publish();
   return result;
+}
+
+std::any ShardState::ApplyWithoutPublishing(const ShardCommand& command) {
+  return volume::ApplyCommand(*shard_, command);
+}
+
+void ShardState::Publish() {
+  if (!shard_->store.HasReplicas()) return;
+  FlushReplicatedRecords();
+  shard_->store.Publish();
 }
 
 void ShardState::FlushReplicatedRecords() {
@@ -50,6 +57,6 @@ void ShardState::RecordStreamedSlices(std::span<const StreamedSlice> slices) {
 
 void ShardState::FlushCaches() { shard_->FlushCaches(); }
 
-bool ShardState::FlushCachesPartly() { return shard_->cache.Flush(kRecordsPerPartialFlush); }
+bool ShardState::FlushCachesPartly() { return shard_->cache.FlushPartly(kRecordsPerPartialFlush); }
 
 }  // namespace rowan

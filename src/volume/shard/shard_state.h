@@ -29,11 +29,14 @@ class ShardState {
 
   // Applies the next entry of the log: see ApplyCommand. The replicas have its changes when this returns.
   std::any Apply(const ShardCommand& command);
+  // The two halves of Apply. Nothing may learn of an entry's result before a later Publish.
+  std::any ApplyWithoutPublishing(const ShardCommand& command);
+  void Publish();
   // These two are as in StateMachine.
   void FlushCaches();
   bool FlushCachesPartly();
 
-  // While it exists, each Apply also writes the live records that it has changed to the store.
+  // While it exists, each Publish writes the live records that have changed to the store.
   std::unique_ptr<ShardReplica> CreateReplica(size_t cache_bytes);
   void RecordStreamedSlices(std::span<const StreamedSlice> slices);
 

@@ -37,7 +37,8 @@ class WorkerBalancerTest : public testing::Test {
       for (const double demand : demands) loads.push_back({std::min(demand, 1.0)});
       for (size_t index = 0; index < links_.size(); ++index) {
         const auto [demand, worker_index] = links_[index];
-        loads[worker_index].links.push_back({index, demand / std::max(demands[worker_index], 1.0)});
+        loads[worker_index].links.push_back(
+            {index, demand / std::max(demands[worker_index], 1.0), demand * requests_per_core_second_});
       }
       for (const LinkMove& move : balancer_.Update(now_, loads)) {
         EXPECT_EQ(std::exchange(links_[move.link_id].worker_index, move.target_index), move.source_index);
@@ -49,6 +50,7 @@ class WorkerBalancerTest : public testing::Test {
 
   WorkerBalancer balancer_{{}, /*core_count=*/32};
   std::vector<Link> links_;
+  double requests_per_core_second_ = 0;
   TimePoint now_{1h};
 };
 
@@ -79,6 +81,24 @@ TEST_F(WorkerBalancerTest, CrowdUsesAllOfThreeCores) {
   AddLinks(128, 1.0 / 256);
   RunFor(1min);
   EXPECT_THAT(GetDemands(), testing::ElementsAre(0, 0.25, 0.25));
+}
+
+TEST_F(WorkerBalancerTest, CrowdWithAMinimumUtilizationLeavesTheMainLoopOnlyWhileItsRequestsKeepThatBusy) {
+  std::destroy_at(&balancer_);
+  std::construct_at(&balancer_, WorkerOptions{.crowded_link_count = 32, .crowded_utilization = 0.5}, /*core_count=*/8);
+  AddLinks(60, 0.4 / 60);
+  requests_per_core_second_ = 20'000;
+  EXPECT_EQ(RunFor(1min), 0);
+  for (Link& link : links_) link.demand = 0.6 / 60;
+  requests_per_core_second_ = 100;
+  EXPECT_EQ(RunFor(1min), 0);
+  requests_per_core_second_ = 20'000;
+  EXPECT_EQ(RunFor(1s), 60);
+  EXPECT_EQ(RunFor(1min), 0);
+  EXPECT_EQ(GetDemands().front(), 0);
+  for (Link& link : links_) link.demand = 0.1 / 60;
+  RunFor(1min);
+  EXPECT_EQ(balancer_.active_count(), 1);
 }
 
 TEST_F(WorkerBalancerTest, OneBusyLinkStartsNoWorker) {

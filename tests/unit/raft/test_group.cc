@@ -21,6 +21,14 @@ struct Command {
   std::string padding;
 };
 
+std::string MakeKey(const Command& command) { return fmt::format("key-{}", command.id % kKeyCount); }
+
+std::any PrepareCommand(const Buffer& encoded, std::vector<std::string>& keys) {
+  Command command = *Decode<Command>(encoded);
+  keys.push_back(MakeKey(command));
+  return command;
+}
+
 // Chains each command into a digest that also covers the store's contents, so a wrong snapshot changes later digests.
 class DigestStateMachine : public StateMachine {
  public:
@@ -30,8 +38,15 @@ class DigestStateMachine : public StateMachine {
   }
 
   std::any Apply(LogIndex index, const Buffer& encoded) override {
-    const Command command = *Decode<Command>(encoded);
-    const std::string key = fmt::format("key-{}", command.id % kKeyCount);
+    return ApplyPrepared(index, *Decode<Command>(encoded));
+  }
+
+  CommandPreparer GetCommandPreparer() const override { return history_.is_busy ? PrepareCommand : nullptr; }
+  bool IsReadOnFollowers() const override { return !history_.is_busy; }
+
+  std::any ApplyPrepared(LogIndex index, const std::any& prepared) override {
+    const auto& command = std::any_cast<const Command&>(prepared);
+    const std::string key = MakeKey(command);
     const std::string previous_value = store_.Get(key).value_or("");
     summary_ = {index, ComputeChecksum(previous_value, summary_.digest + command.id)};
     store_.Put(key, EncodeToString(summary_));
@@ -129,7 +144,7 @@ Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
   member.group->SetDesiredMembers(desired_);
   member.group->SetDesiredWitnesses(desired_witnesses_);
   TaskGroup clients;
-  for (int count = 0; count < 3; ++count) clients.Spawn(RunWriter(runtime, *member.group));
+  for (int count = 0; count < (history_.is_busy ? 30 : 3); ++count) clients.Spawn(RunWriter(runtime, *member.group));
   for (int count = 0; count < 2; ++count) clients.Spawn(RunReader(runtime, *member.group, member.identity.node));
   co_await clients.Join();
 }
@@ -167,7 +182,8 @@ Task<> TestGroup::RunWriter(Runtime& runtime, RaftGroup& group) {
     while (!group.GetLeaderTerm()) co_await group.leadership_changed().Wait();
     co_await runtime.Sleep(runtime.GetRandomDuration(50ms));
     if (!is_load_enabled_) continue;
-    const Command command{history_.next_command_id++, std::string(runtime.GetRandomBelow(600), 'x')};
+    const Command command{history_.next_command_id++,
+                          std::string(runtime.GetRandomBelow(history_.is_busy ? 12 * kKiB : 600), 'x')};
     const Result<std::any> result = co_await group.Propose(EncodeToBuffer(command));
     if (result.ok()) {
       const auto index = std::any_cast<LogIndex>(*result);

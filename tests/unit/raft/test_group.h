@@ -31,6 +31,7 @@ struct History {
   uint64_t write_count = 0;
   uint64_t read_count = 0;
   CommitPoint observed_commit_point;
+  bool is_busy = false;  // See TestGroup::SetBusy.
 };
 
 class TestGroup {
@@ -54,6 +55,9 @@ class TestGroup {
   void StartAll();
   // Without load, the group only receives what the test proposes.
   void SetLoadEnabled(bool is_enabled) { is_load_enabled_ = is_enabled; }
+  // Call it before the start. Commands are then large enough to be prepared in advance, and reads do not wait for the
+  // apply, as on a busy shard.
+  void SetBusy() { history_.is_busy = true; }
   // Every store is an observer that sees each applied entry, and may be chosen as a witness.
   void SetStoresAvailable(bool is_available) { are_stores_available_ = is_available; }
   void HideCommitsFromObservers() { are_commits_observed_ = false; }

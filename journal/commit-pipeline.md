@@ -1,0 +1,64 @@
+# The commit pipeline
+
+With [query loops](query-loops.md), one volume carried the farm's 1.5 million queries per second, but only 60,000 to 72,000 of its
+250,000 mutations. With both, the queries fell to 500,000. And in a wave of 6,400 hosts, each exchange with the leader took 180 ms at
+only 2,500 small tasks per second ([farm-wave](farm-wave.md)).
+
+## Where the time went
+
+`wait_seconds` now has a histogram for each stage ([monitoring](../docs/monitoring.md#where-requests-wait)). It showed three different cases.
+
+| Load | What the stages and profiles showed |
+|---|---|
+| 120 gateways, batches of 32 mutations | A turn of the shard's loop took up to 65 ms, because it applied up to 256 entries. A commit needs about three turns, and a confirmation two and the apply of everything committed. |
+| 48 real mounts on 12 gateways, small tasks in one directory | A batch had 1.1 mutations or 1.4 queries. 10,000 messages per second took 0.55 cores, or 55 µs each, of which `send` was 29% and the apply 8%. So with real hosts the loop is filled by its sockets. The worker group waited for 90% of a core's CPU time, which a loop on a machine that loses 20% to other guests never has. |
+| 1,600 hosts on 60 virtual machines, 908 small tasks per second, before any change here | Below |
+
+| Mean, ms | Commit | Validation |
+|---|---|---|
+| The gateway's admission and its batch | 0.3 + 1.4 | 0.3 + 3.4 |
+| The call, without the leader's part: the network and two loops | 9.5 | 9.2 |
+| Waiting for lease holders in the leader; a gateway's hosts took 17 ms to acknowledge | 3.6 | |
+| The quorum | 9.6 | 5.4 |
+| The apply, with its queue | 0.3 | |
+
+A write also waited 20 ms for the stores, and 9% of the mutations were repeated after a revocation, for 37 ms more. So at that size no queue of the
+leader mattered: a create's 110 ms were several exchanges in series, on a network whose round trip takes 5 to 9 ms under load. The leader's loop was
+at 60%, for 11,000 requests per second. Four times the hosts would saturate it, which is the likely cause of the 180 ms; that run was not repeated.
+
+Wrong guesses: that a commit waits for its slowest lease holder (half of them waited under 0.1 ms), and that the gateways' admission throttles.
+
+## Changes
+
+Gains are shares of the shard's loop in profiles of `tools/benchmark.py leader mutations`, on a busy machine. Only the total was timed on an idle one.
+
+| Change | Gain by itself |
+|---|---|
+| From 32 links and 45% of a core on, all gateways' links leave the shard's loop (`WorkerOptions::crowded_utilization`) | System calls 8 to 5%, and no codec of requests and replies. With small batches, the sockets were more than half. |
+| A step applies for 1 ms, or for half as long as the loop's other work took since the last one | Latency only. With a fixed 1 ms, the input of 120 links would starve the apply. |
+| A shard's reads do not wait for committed entries that are not applied | Latency only. A client learns of an entry only from the leader's apply, and a new leader serves only after it has applied its term's first entry. The catalog still waits. |
+| `EntryLookahead` decodes entries on a reader thread while they are replicated, and reads the records that cannot be cached: new names and new objects | 11% on the leader, and as much on followers. The thread takes 1.0 to 1.6 µs per mutation, and 4 µs per create once RocksDB has many tables. |
+| The lease keys of a create are listed without a lookup of its name, and `FindChild` reads only the entry | Listing 19 to 6%, of which 8 points are the lookup that the last row has moved |
+| `RecordCache` keeps each hash beside its pointer (`HashedPointerSet`), and hashes inline | Lookups, growth and hashing 25 to 15% on a follower. The old index read every entry when it grew. It takes about 20 bytes more per record. |
+| Replicas are published once per step, not per entry | Not measured. It saves an encoding of the volume's header per entry, and its decoding on each query loop. |
+| A checkpoint's flush in advance goes through the dirty records in passes, and for half as long as the loop's other work | It wrote 128 records per turn, fewer than a turn made dirty, so a saturated leader wrote no checkpoint for seconds. |
+| While the stores have space, periodic compaction scans for a ninth of a busy loop's time | It took about a third during each pass, in turns of several ms. |
+
+`EntryLookahead` never makes the apply wait: an entry that is not ready is applied as before. It starts at 4 KiB of unapplied log, so an idle commit
+neither waits for a thread nor starts one. A value that it has read is valid until the next checkpoint's write completes, by the rule of
+[uncached queries](uncached-queries.md). `EntryLookaheadTest` compares the members' digests across checkpoints and replaced entries.
+
+## Not chosen
+
+| Option | Why |
+|---|---|
+| Huge pages for the heap (`MALLOC_CONF=thp:always`) | 160,000 instead of 151,000 mutations per second, and no gain with queries, in one run each. A fault may compact memory, which stalls the loop. |
+| A preload thread with a replica of the store, which also loads inodes and chunks | It would need its own record cache to know what the apply lacks. Those misses still take the dry run of `TouchRecords`. |
+| Listing lease keys on the query loops | Without the lookup, that part is 2% before the apply. |
+| No unfinished mark for a write that also closes its file | About 3% of the benchmark, but a real host's file has its mark from the create. |
+| Encoding the entry without a copy of its mutations | About 3%. The leader changes two flags of the copy. |
+
+## Closed lease holders
+
+`LeaseGrantor::RemoveHolder` freed a holder's leases at once. When 120 holders with 1.5 million leases closed, that turn took 0.7 s, and the leader
+lost its leadership. They are now freed 2,048 per turn. Until then they count as in use, but no revocation waits for them (`ClosedHoldersTest`).
