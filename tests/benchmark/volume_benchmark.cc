@@ -1,5 +1,5 @@
 // Rates of one volume's state machine over RocksDB. Times are CPU time of the event loop thread, checkpoints included.
-// Usage: volume_benchmark DIRECTORY [BLOCK_VOLUME_GIB [FILE_COUNT]]
+// Usage: volume_benchmark DIRECTORY [BLOCK_VOLUME_GIB [FILE_COUNT [TREE_FILE_COUNT [TREE_INDEX]]]]
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -70,11 +70,46 @@ class VolumeBenchmark {
     });
   }
 
+  // Files in 256 directories at depth 6. Below feature version 5, the volume keeps no totals of directories.
+  void MeasureTree(VolumeId volume, std::string_view name, size_t file_count, FeatureVersion creation_version,
+                   uint64_t quota_bytes) {
+    constexpr size_t kDirectoryCount = 256;
+    feature_version_ = creation_version;
+    CreateVolume(volume, 0);
+    feature_version_ = kFeatureVersion5;
+    InodeId last_inode = kRootInode;
+    const auto create_inode = [&](InodeId directory, size_t index, uint32_t mode) {
+      Mutate(CreateInode{directory, std::to_string(index), mode});
+      return ++last_inode;
+    };
+    const InodeId show = create_inode(kRootInode, 0, S_IFDIR);
+    if (quota_bytes != 0) Mutate(SetDirectoryQuota{show, quota_bytes});
+    std::vector<InodeId> directories;
+    while (directories.size() < kDirectoryCount) {
+      InodeId directory = show;
+      for (int depth = 2; depth <= 6; ++depth) directory = create_inode(directory, directories.size(), S_IFDIR);
+      directories.push_back(directory);
+    }
+    Measure(fmt::format("create, write and close {}", name), file_count, [&](size_t index) {
+      const InodeId file = create_inode(directories[random_() % kDirectoryCount], index, S_IFREG | 0644);
+      Write(file, 0, kBlockBytes);
+      Mutate(CloseFile{file});
+    });
+    if (creation_version < kFeatureVersion5) {
+      constexpr uint32_t kInodesPerStep = 256;
+      Measure("count of 256 inodes", file_count / kInodesPerStep, [&](size_t) {
+        state_->garbage().TouchUncountedInodes(volume, kInodesPerStep);
+        Apply(CountDirectoriesCommand{volume, kInodesPerStep});
+      });
+    }
+    Measure("usage with 256 subdirectories", 1000, [&](size_t) { RunQuery(GetDirectoryUsageQuery{show}); });
+  }
+
  private:
   template <typename T>
   typename T::Response Apply(T operation) {
     return *std::any_cast<Result<typename T::Response>>(
-        state_->Apply({WallTime(random_() >> 4), std::move(operation)}));
+        state_->Apply({WallTime(random_() >> 4), std::move(operation), feature_version_}));
   }
 
   void CreateVolume(VolumeId volume, uint64_t block_size_bytes) {
@@ -140,6 +175,7 @@ class VolumeBenchmark {
   std::unique_ptr<ShardState> state_ = ShardState::Create(kGroup, store_, {});
   std::mt19937_64 random_;
   CommitCommand commit_;
+  FeatureVersion feature_version_ = kFeatureVersion1;
   VolumeId volume_;
   SessionId session_;
   uint64_t sequence_ = 0;
@@ -152,7 +188,8 @@ class VolumeBenchmark {
 int main(int argc, char** argv) {
   using namespace rowan;
   if (argc < 2) {
-    fmt::print(stderr, "usage: volume_benchmark DIRECTORY [BLOCK_VOLUME_GIB [FILE_COUNT]]\n");
+    fmt::print(stderr,
+               "usage: volume_benchmark DIRECTORY [BLOCK_VOLUME_GIB [FILE_COUNT [TREE_FILE_COUNT [TREE_INDEX]]]]\n");
     return 2;
   }
   const std::unique_ptr<PosixRuntime> runtime = *PosixRuntime::Create({argv[1]});
@@ -161,4 +198,11 @@ int main(int argc, char** argv) {
   VolumeBenchmark benchmark(*runtime, *store);
   if (const uint64_t size = (argc > 2 ? std::atoll(argv[2]) : 1) * kGiB) benchmark.MeasureBlockVolume(size);
   if (const size_t file_count = argc > 3 ? std::atoll(argv[3]) : 100'000) benchmark.MeasureFileVolume(file_count);
+  if (const size_t file_count = argc > 4 ? std::atoll(argv[4]) : 0) {
+    // Each runs in a process of its own, because a later one would find a larger store.
+    const int tree_index = argc > 5 ? std::atoi(argv[5]) : 1;
+    benchmark.MeasureTree(VolumeId(3), std::array{"without totals", "with totals", "under a quota"}.at(tree_index),
+                          file_count, tree_index == 0 ? kFeatureVersion4 : kFeatureVersion5,
+                          tree_index == 2 ? 1024 * kGiB : 0);
+  }
 }

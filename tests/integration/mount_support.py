@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import errno
 import os
 import subprocess
 import sys
@@ -43,6 +44,18 @@ def expect_errno(number):
     with pytest.raises(OSError) as raised:
         yield
     assert raised.value.errno == number
+
+
+def write_until_error(path, expected_errno=errno.EDQUOT, user_id=-1):
+    """Returns the number of bytes that `write` has accepted, all of which must be saved."""
+    byte_count = 0
+    with open(path, "wb", buffering=0) as file:
+        os.fchown(file.fileno(), user_id, -1)
+        with expect_errno(expected_errno):
+            while byte_count < 1024 * MIB:
+                byte_count += file.write(bytes(MIB // 16))
+    assert path.stat().st_size == byte_count
+    return byte_count
 
 
 def rename_with_flags(source, target, flags):

@@ -172,6 +172,27 @@ def test_top_attributes_load(cluster, import_load):
     assert re.search(r"^gateway-1 .*^VOLUME .*^CLIENT ", cluster.run("top", "--once").stdout, re.M | re.S)
 
 
+def test_page_descends_into_directories(cluster, dashboard, browser):
+    source = cluster.root / "source"
+    (source / "<b>props" / "chair").mkdir(parents=True)
+    (source / "<b>props" / "chair" / "texture").write_bytes(bytes(2 * MIB))
+    (source / "notes").write_bytes(bytes(MIB))
+    cluster.run("import", source, "assets")
+    browser.get(dashboard.url)
+
+    def click_button(selector):
+        browser.execute_script("document.querySelector(arguments[0]).click()", selector)
+
+    for expected_text in ("assets\n3 MiB", "<b>props\n2 MiB · 1 file\n(files)\n1 MiB · 1 file", "chair\n2 MiB"):
+        wait_until(lambda: get_text(browser, "treemap").startswith(expected_text), expected_text)
+        click_button("#treemap button")
+    assert get_text(browser, "treemap-path") == "All volumes / assets / <b>props / chair"
+    click_button("#treemap-path button")
+    wait_until(lambda: get_text(browser, "treemap").startswith("assets"))
+    assert fetch(dashboard.url + "usage.json?volume=absent")[0] == 404
+    assert fetch(dashboard.url + "usage.json?volume=assets&directory=x")[0] == 400
+
+
 def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, browser):
     browser.get(dashboard.url)
     wait_until(lambda: get_text(browser, "verdict") == "Healthy" and "assets" in get_text(browser, "volumes"))

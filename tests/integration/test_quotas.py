@@ -10,22 +10,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import CommandError, wait_until
-from mount_support import MIB, acquire_leases, expect_errno, requires_root, run_concurrently
+from mount_support import MIB, acquire_leases, expect_errno, requires_root, run_concurrently, write_until_error
 
 ARTIST, OTHER_ARTIST = 5001, 5002
 in_both_modes = pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write-back"])
-
-
-def write_until_error(path, expected_errno=errno.EDQUOT, user_id=-1):
-    """Returns the number of bytes that `write` has accepted, all of which must be saved."""
-    byte_count = 0
-    with open(path, "wb", buffering=0) as file:
-        os.fchown(file.fileno(), user_id, -1)
-        with expect_errno(expected_errno):
-            while byte_count < 1024 * MIB:
-                byte_count += file.write(bytes(MIB // 16))
-    assert path.stat().st_size == byte_count
-    return byte_count
 
 
 def list_quotas(cluster, *arguments):

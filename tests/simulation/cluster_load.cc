@@ -29,6 +29,34 @@ Task<> RemoveTree(SimulatedClient& client, InodeId directory) {
   }
 }
 
+// Compares the totals of `directory` and of all below it with their listings, and returns the former. No workload
+// leaves a hard link.
+Task<Result<DirectoryUsage>> RecountTree(SimulatedClient& client, InodeId directory) {
+  DirectoryUsage expected;
+  ReadDirectoryQuery query{directory};
+  for (bool is_last = false; !is_last;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client.reader().RunQuery(query));
+    is_last = page.is_last;
+    for (const DirectoryEntry& entry : page.entries) {
+      query.after_cookie = entry.cookie;
+      DirectoryUsage child{.allocated_bytes = entry.attributes.allocated_bytes, .file_count = 1};
+      if (S_ISDIR(entry.attributes.mode)) {
+        ROWAN_CO_ASSIGN_OR_RETURN(child, co_await RecountTree(client, entry.attributes.inode));
+        expected.directory_count += 1 + child.directory_count;
+      }
+      expected.allocated_bytes += child.allocated_bytes;
+      expected.file_count += child.file_count;
+    }
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryUsagePage page,
+                            co_await client.reader().RunQuery(GetDirectoryUsageQuery{directory}));
+  EXPECT_FALSE(page.is_counting);
+  EXPECT_EQ(std::tuple(page.total.allocated_bytes, page.total.file_count, page.total.directory_count),
+            std::tuple(expected.allocated_bytes, expected.file_count, expected.directory_count))
+      << "directory " << directory.value();
+  co_return page.total;
+}
+
 }  // namespace
 
 ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterLoadOptions& options)
@@ -37,6 +65,7 @@ ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterLoadOptions& op
   for (size_t index = 0; index < options.volume_count; ++index) AddVolume(index);
   BackupWorkload* const backups = options.has_backups ? &AddRevertedVolume() : nullptr;
   if (options.has_quota) AddVolumeWithQuota();
+  if (options.has_directory_quotas) AddVolumeWithDirectoryQuotas();
   if (!cluster.ListNodes(NodeKind::kSite).empty()) {
     releases_.emplace(context_);
     release_verifier_ = std::make_unique<SimulatedClient>(cluster, cluster.AddClientHost("release-verifier"));
@@ -114,6 +143,16 @@ void ClusterLoad::AddVolumeWithQuota() {
     clients_[name].options.uses_write_back = context_.random().DrawBoolean();
   }
   volume.workloads.push_back(MakeRefusalWorkload(context_, request.quota_bytes));
+  SetUpWorkloads(volume, volumes_.size() - 1);
+}
+
+void ClusterLoad::AddVolumeWithDirectoryQuotas() {
+  LoadedVolume& volume = volumes_.emplace_back(cluster_.CreateVolume("shows"));
+  for (const std::string name : {"lighter-0", "lighter-1", "lighter-2"}) {
+    clients_[name] = {DrawClientOptions({"gateway-0", "gateway-1"}), &volume};
+    clients_[name].options.uses_write_back = name != "lighter-0";
+  }
+  volume.workloads.push_back(MakeDirectoryWorkload(context_));
   SetUpWorkloads(volume, volumes_.size() - 1);
 }
 
@@ -227,6 +266,9 @@ Task<> ClusterLoad::VerifyWorkloads() {
     SimulatedClient& verifier = *volume.verifier;
     if (!context_.CheckStatus(verifier, "mount", co_await verifier.OpenVolume(volume.info.name))) continue;
     for (const auto& workload : volume.workloads) co_await workload->Verify(verifier);
+    if (verifier.volume().feature_version() >= kFeatureVersion5) {
+      EXPECT_THAT(co_await RecountTree(verifier, kRootInode), IsOk());
+    }
   }
   if (!releases_) co_return;
   co_await releases_->EditNextRevision();

@@ -20,6 +20,8 @@ struct ClusterLoadOptions {
   bool has_backups = false;
   // Adds a volume with a quota and two clients for MakeRefusalWorkload.
   bool has_quota = false;
+  // Adds a volume with three clients for MakeDirectoryWorkload.
+  bool has_directory_quotas = false;
 };
 
 class ClusterLoad {
@@ -52,6 +54,7 @@ class ClusterLoad {
   void AddVolume(size_t index);
   BackupWorkload& AddRevertedVolume();
   void AddVolumeWithQuota();
+  void AddVolumeWithDirectoryQuotas();
   void SetUpWorkloads(LoadedVolume& volume, size_t index);
   Task<> RunClient(std::string name);
   Task<> RunVolumeWorker(SimulatedClient& client, LoadedVolume& volume);

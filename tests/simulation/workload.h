@@ -75,6 +75,8 @@ std::unique_ptr<Workload> MakeRefusalWorkload(WorkloadContext& context, uint64_t
 std::unique_ptr<Workload> MakeReplacedFileWorkload(WorkloadContext& context);
 // Concurrent transactions that replace all files of one directory, checked for atomicity and lost updates (I21).
 std::unique_ptr<Workload> MakeTransactionWorkload(WorkloadContext& context);
+// Writes, removals and renames below nested directory quotas. It needs feature version 5, and a volume of its own.
+std::unique_ptr<Workload> MakeDirectoryWorkload(WorkloadContext& context);
 
 inline CallOutcome GetCallOutcome(const Status& status) {
   if (status.ok()) return CallOutcome::kOk;
