@@ -8,17 +8,24 @@ The leader's apply is the farm's bottleneck, so they must cost it under 5%.
 
 ## Where the totals are
 
-Only the chosen option was built; the others lost by reasoning.
+The first three lost by reasoning.
 
 | Option | Result |
 |---|---|
 | In the directory's inode | Snapshots and clones would get them free. But each write would change every ancestor, fill the history, and put those into each release's and mirror's difference. |
 | A row per directory, updated lazily in background steps | The queue of pending differences is one more record per mutation, and a quota needs exact figures anyway, so there would be two mechanisms. |
 | A project id in each inode, as in XFS | Setting a quota must rewrite every inode below it, and nested quotas need a tree of projects besides. |
-| **A row per directory that is not versioned, updated at once** | A walk over cached rows per change of size. The rows stay dirty in the cache until a checkpoint, and the query loops never see them. |
+| A row per directory that is not versioned, with a walk to the root for each change (2d77c5a0) | 11.7% of the loop's time. The guess was 2.5%, from 30 ns per cached row. But the rows of 256 busy directories leave the CPU's caches between their uses. |
+| **The same, with the differences summed per directory in memory** | 1.1%, and 1.9% under a quota. Only the rows that have a quota get each difference at once. The walks happen before a query, a checkpoint or a move, and after 4,096 directories. |
+
+The shares are `perf` samples of `volume_benchmark DIRECTORY 0 0 300000 1` (and `2`): create, write and close in 256 directories at depth 6, one run each. The times of
+whole runs varied from 10 to 18 µs per file with the machine's load, so they cannot show such a difference.
+
+Replicas flush the sums at different times, so a sum may never create or delete a row. It is therefore kept only for a row that includes its own directory, and
+cannot become zero; anything else flushes first. The randomized test compares the digests of two replicas that flush differently.
 
 So usage has no lag, a quota is set in O(1), and a rename moves any tree in O(depth). The price: a snapshot has no totals, a clone needs one count, and
-a mutation's cost grows with the depth of its directory.
+a flush grows with the depth of the directories, which has no limit.
 
 ## One hook
 
@@ -45,5 +52,7 @@ belong to it, which also keeps an unlinked open file under its quota.
 The quota is in the directory's inode, so mirrors, clones and reverts of a removed directory carry it without code of their own. Allowances add their reserved
 bytes to the same rows, whether or not a directory has a quota, so a new quota knows them at once. A clone could overrun its quotas until it is counted; changes below
 a quota wait for that instead.
+
+The allowances are keyed by owner, so finding those below a full directory scans all of the volume's. The refusals of 200 ms share one scan.
 
 0.4 has no error code for EXDEV, and would report EIO. Its hosts get EPERM.

@@ -29,7 +29,10 @@ Task<Result<TreeReply>> Execute(VolumeClient& client, TreeCaller caller, InodeId
 }  // namespace
 
 Task<Result<TreeReply>> ExecuteTreeCall(VolumeClient& client, TreeCaller caller, InodeId directory, TreeCall call) {
-  return std::visit([&](auto& typed) { return Execute(client, std::move(caller), directory, std::move(typed)); }, call);
+  // A gateway of 0.4 could not decode the request.
+  ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(client.feature_version(), kFeatureVersion5, "`rowan tree`"));
+  co_return co_await std::visit(
+      [&](auto& typed) { return Execute(client, std::move(caller), directory, std::move(typed)); }, call);
 }
 
 }  // namespace rowan

@@ -173,6 +173,7 @@ struct LiveVolume {
   VolumeMap map;
   bool is_header_dirty = false;
   CompactionHints compaction_hints;
+  PendingDifferences pending_differences;
 };
 
 }  // namespace rowan::volume

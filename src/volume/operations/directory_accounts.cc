@@ -7,6 +7,13 @@ namespace rowan::volume {
 namespace {
 
 constexpr uint64_t kMinusOne = kMaxInteger;
+// Bounds the duration of a flush to a few milliseconds.
+constexpr size_t kMaxPendingDifferenceCount = 4096;
+
+// The record may be absent.
+Cached<DirectoryAccount>& LoadDirectoryAccount(LiveVolume& volume, InodeId account) {
+  return volume.map.cache().Load<DirectoryAccount>(volume.MakeKey(VolumeTable::kDirectoryAccounts, account));
+}
 
 Key MakeChildKey(const LiveVolume& volume, InodeId parent, InodeId child) {
   return volume.MakeKey(VolumeTable::kSubdirectories, parent, child);
@@ -31,6 +38,33 @@ void VisitAccounts(LiveVolume& volume, InodeId id, auto visit) {
     visit(id, account);
     id = parent;
   }
+}
+
+// Null unless the account has its directory. Such an account and those above it stay in place until the next flush.
+PendingDifference* FindOrAddPendingDifference(LiveVolume& volume, InodeId id) {
+  PendingDifferences& differences = volume.pending_differences;
+  if (const auto found = differences.find(id); found != differences.end()) return &found->second;
+  if (!LoadDirectoryAccount(volume, id)->has_directory) return nullptr;
+  if (differences.size() >= kMaxPendingDifferenceCount) FlushPendingDifferences(volume);
+  PendingDifference difference;
+  if (volume.header.quotas.directories.quota_count > 0) {
+    VisitAccounts(volume, id, [&](InodeId visited, const Cached<DirectoryAccount>& account) {
+      if (account->quota_bytes != 0) difference.quota_accounts.push_back(visited);
+    });
+  }
+  return &(differences[id] = std::move(difference));
+}
+
+// Requires that no difference is pending. It creates and deletes records.
+void AddToRecords(LiveVolume& volume, InodeId account, const DirectoryTotals& difference) {
+  RecordCache& cache = volume.map.cache();
+  VisitAccounts(volume, account, [&](InodeId id, Cached<DirectoryAccount>& record) {
+    if (!record.exists()) CreateAccount(volume, id, record, id == kRootInode ? InodeId() : kRootInode);
+    record->totals.AddMultiple(difference, 1);
+    if (record->totals != DirectoryTotals()) return cache.MarkDirty(record);
+    SetParent(volume, id, record.value, InodeId());
+    cache.Delete(record);
+  });
 }
 
 bool IsAtOrAbove(LiveVolume& volume, InodeId ancestor, InodeId id) {
@@ -59,18 +93,20 @@ void AttachAccount(LiveVolume& volume, InodeId directory, const InodeCharge& cha
     parent = kRootInode;
   }
   if (!account.exists()) return CreateAccount(volume, directory, account, parent);
+  FlushPendingDifferences(volume);
   DirectoryTotals difference;
   difference.AddMultiple(account->totals, kMinusOne);
   const InodeId previous_parent = account->parent;
   SetParent(volume, directory, account.value, parent);
   volume.map.cache().MarkDirty(account);
-  AddToDirectoryAccounts(volume, parent, account->totals);
-  AddToDirectoryAccounts(volume, previous_parent, difference);
+  AddToRecords(volume, parent, account->totals);
+  AddToRecords(volume, previous_parent, difference);
 }
 
 void SetAccountQuota(LiveVolume& volume, InodeId directory, uint64_t quota_bytes) {
   Cached<DirectoryAccount>& account = LoadDirectoryAccount(volume, directory);
   if (quota_bytes == account->quota_bytes) return;
+  FlushPendingDifferences(volume);
   uint64_t& quota_count = volume.header.quotas.directories.quota_count;
   quota_count += quota_bytes != 0;
   quota_count -= std::exchange(account->quota_bytes, quota_bytes) != 0;
@@ -80,12 +116,23 @@ void SetAccountQuota(LiveVolume& volume, InodeId directory, uint64_t quota_bytes
 void ApplyChargeDifference(LiveVolume& volume, InodeId id, const InodeCharge& previous, const InodeCharge& current) {
   const auto [previous_account, previous_totals] = GetOwnTotals(volume.header, id, previous);
   auto [account, totals] = GetOwnTotals(volume.header, id, current);
-  if (account == id && current.is_directory) {
+  const bool has_own_account = account == id && current.is_directory;
+  if (has_own_account) {
     AttachAccount(volume, id, current);
     SetAccountQuota(volume, id, current.byte_count);
+    Cached<DirectoryAccount>& record = LoadDirectoryAccount(volume, id);
+    // A difference can be pending only below records that exist.
+    if (!record->has_directory && record->parent && !LoadDirectoryAccount(volume, record->parent).exists()) {
+      FlushPendingDifferences(volume);
+      AddToRecords(volume, id, std::exchange(totals, {}));
+    }
+    record->has_directory = true;
+    volume.map.cache().MarkDirty(record);
   } else if (previous_account == id && previous.is_directory) {
     volume.header.quotas.directories.cyclic_directories.erase(id);
     SetAccountQuota(volume, id, 0);
+    FlushPendingDifferences(volume);
+    LoadDirectoryAccount(volume, id)->has_directory = false;
   }
   if (account != previous_account) AddToDirectoryAccounts(volume, account, std::exchange(totals, {}));
   totals.AddMultiple(previous_totals, kMinusOne);
@@ -103,7 +150,7 @@ void RepairParent(LiveVolume& volume, InodeId id) {
 }
 
 DirectoryUsage MakeUsage(LiveVolume& volume, const Inode& directory) {
-  const DirectoryTotals& totals = GetTreeTotals(volume, directory.id());
+  const DirectoryTotals& totals = LoadDirectoryAccount(volume, directory.id())->totals;
   const bool counts_itself = totals.directory_count > 0 && IsLinked(&directory);
   return {.directory = directory.id(),
           .name = directory.name,
@@ -148,15 +195,35 @@ std::pair<InodeId, DirectoryTotals> GetOwnTotals(const VolumeHeader& header, Ino
 }
 
 void AddToDirectoryAccounts(LiveVolume& volume, InodeId account, const DirectoryTotals& difference) {
-  if (difference == DirectoryTotals()) return;
-  RecordCache& cache = volume.map.cache();
-  VisitAccounts(volume, account, [&](InodeId id, Cached<DirectoryAccount>& record) {
-    if (!record.exists()) CreateAccount(volume, id, record, id == kRootInode ? InodeId() : kRootInode);
+  if (!account || difference == DirectoryTotals()) return;
+  PendingDifference* const pending = FindOrAddPendingDifference(volume, account);
+  if (pending == nullptr) {
+    FlushPendingDifferences(volume);
+    return AddToRecords(volume, account, difference);
+  }
+  pending->totals.AddMultiple(difference, 1);
+  for (const InodeId id : pending->quota_accounts) {
+    Cached<DirectoryAccount>& record = LoadDirectoryAccount(volume, id);
     record->totals.AddMultiple(difference, 1);
-    if (record->totals != DirectoryTotals()) return cache.MarkDirty(record);
-    SetParent(volume, id, record.value, InodeId());
-    cache.Delete(record);
-  });
+    volume.map.cache().MarkDirty(record);
+  }
+}
+
+void FlushPendingDifferences(LiveVolume& volume) {
+  if (volume.pending_differences.empty()) return;
+  std::vector<std::pair<Cached<DirectoryAccount>*, const DirectoryTotals*>> additions;
+  for (const auto& [id, pending] : volume.pending_differences) {
+    if (pending.totals == DirectoryTotals()) continue;
+    VisitAccounts(volume, id, [&, &totals = pending.totals](InodeId, Cached<DirectoryAccount>& record) {
+      if (record->quota_bytes == 0) additions.emplace_back(&record, &totals);
+    });
+  }
+  if (volume.store().HasMissed()) return;
+  for (const auto& [record, totals] : additions) {
+    record->value.totals.AddMultiple(*totals, 1);
+    volume.map.cache().MarkDirty(*record);
+  }
+  volume.pending_differences.clear();
 }
 
 void LiveVolume::ChangeDirectoryCharge(Cached<Inode>& inode, const InodeCharge& charge) {
@@ -176,7 +243,12 @@ void ResolveDirectoryCycles(LiveVolume& volume) {
 QuotaAccounts ListQuotaAccounts(LiveVolume& volume, InodeId directory) {
   QuotaAccounts accounts;
   if (volume.header.quotas.directories.quota_count == 0) return accounts;
-  VisitAccounts(volume, GetAccountId(volume.header, directory), [&](InodeId id, Cached<DirectoryAccount>& account) {
+  const InodeId first_id = GetAccountId(volume.header, directory);
+  if (const auto found = volume.pending_differences.find(first_id); found != volume.pending_differences.end()) {
+    for (const InodeId id : found->second.quota_accounts) accounts.push_back({id, &LoadDirectoryAccount(volume, id)});
+    return accounts;
+  }
+  VisitAccounts(volume, first_id, [&](InodeId id, Cached<DirectoryAccount>& account) {
     if (account->quota_bytes != 0) accounts.push_back({id, &account});
   });
   return accounts;
@@ -215,6 +287,7 @@ void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run)
 void TouchDirectoryAccounts(LiveVolume& volume, InodeId directory) {
   if (!volume.header.quotas.directories.first_uncounted_inode) return;
   const InodeId id = GetAccountId(volume.header, directory);
+  if (volume.pending_differences.contains(id)) return;
   // Those above a cached account are used at least as often.
   const auto* cached = volume.map.cache().Peek<DirectoryAccount>(volume.MakeKey(VolumeTable::kDirectoryAccounts, id));
   if (cached == nullptr) VisitAccounts(volume, id, [](InodeId, const auto&) {});
@@ -232,6 +305,7 @@ Result<Answer> AnswerUsageQuery(LiveVolume& volume, const GetDirectoryUsageQuery
   const Inode* const directory = find_visible(query.directory);
   if (directory == nullptr) return MakeStaleInodeError(query.directory);
   ROWAN_RETURN_IF_ERROR(ValidateDirectory(*directory));
+  FlushPendingDifferences(volume);
   DirectoryUsagePage page{.total = MakeUsage(volume, *directory),
                           .is_counting = NeedsDirectoryCount(header),
                           .has_staged_changes = header.backup.visible_snapshot || header.map.branches.merge_snapshot};

@@ -7,6 +7,9 @@
 // A directory belongs to its own account, and any other inode to that of Inode::parent. An account outlasts its
 // directory while inodes belong to it, and is below the root's while its directory is unknown. A directory without a
 // parent is the top of a separate tree, which no other account includes.
+//
+// A walk over the accounts misses the CPU's caches at each level. So differences are summed per directory, and only the
+// records of quotas get them at once. The others get them before a query, a checkpoint or a change of the hierarchy.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -21,15 +24,10 @@ InodeId GetAccountId(const VolumeHeader& header, InodeId directory);
 // The account to which the inode `id` belongs, and what it adds to that.
 std::pair<InodeId, DirectoryTotals> GetOwnTotals(const VolumeHeader& header, InodeId id, const InodeCharge& charge);
 
-// The record may be absent.
-inline Cached<DirectoryAccount>& LoadDirectoryAccount(LiveVolume& volume, InodeId account) {
-  return volume.map.cache().Load<DirectoryAccount>(volume.MakeKey(VolumeTable::kDirectoryAccounts, account));
-}
-inline const DirectoryTotals& GetTreeTotals(LiveVolume& volume, InodeId directory) {
-  return LoadDirectoryAccount(volume, GetAccountId(volume.header, directory))->totals;
-}
 // Adds `difference` to `account` and to all accounts above it.
 void AddToDirectoryAccounts(LiveVolume& volume, InodeId account, const DirectoryTotals& difference);
+// Makes the cached record of every account exact. It does nothing once a read has missed, so a query may call it.
+void FlushPendingDifferences(LiveVolume& volume);
 // Call it when staged changes are complete.
 void ResolveDirectoryCycles(LiveVolume& volume);
 

@@ -1,5 +1,8 @@
-// The stored records of directory_accounts.h.
+// The records of directory_accounts.h.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <limits>
 #include <set>
@@ -44,9 +47,19 @@ struct DirectoryAccount {
   using Format = StoredRecordFormat;
   InodeId parent;  // The account that includes these totals. InodeId() for the top of a tree.
   DirectoryTotals totals;
-  uint64_t quota_bytes = 0;  // A copy of Inode::quota_bytes.
-  WallTime shortage_time{};  // As in QuotaReservation.
+  uint64_t quota_bytes = 0;    // A copy of Inode::quota_bytes.
+  WallTime shortage_time{};    // As in QuotaReservation.
+  bool has_directory = false;  // Whether the totals include the directory's own inode, and so cannot become zero.
 };
+
+// What has been added to one account, but so far only to those records at or above it that have a quota.
+struct PendingDifference {
+  DirectoryTotals totals;
+  absl::InlinedVector<InodeId, 2> quota_accounts;  // The innermost first.
+};
+
+// Like dirty records, these are part of one process's cache: no result may depend on when they are flushed.
+using PendingDifferences = absl::flat_hash_map<InodeId, PendingDifference>;
 
 // In the volume's header.
 struct DirectoryState {

@@ -9,7 +9,7 @@
 namespace rowan::volume {
 namespace {
 
-// All but the last are part of the state machine's definition.
+// All but the last two are part of the state machine's definition.
 constexpr uint64_t kMinAllowanceBytes = 4 * kKiB;
 constexpr uint64_t kInitialAllowanceBytes = 4 * kMiB;
 constexpr uint64_t kAllowanceGrowthFactor = 8;
@@ -23,6 +23,7 @@ constexpr uint64_t kAllocationPartBytes = 16 * kMiB;
 constexpr size_t kMaxAllocationPartCount = 64;
 constexpr size_t kMaxRetainedAllowanceCount = 4096;  // Of one session.
 constexpr size_t kMaxListedAllowanceCount = 512;
+constexpr Duration kAllowanceScanLifetime = 200ms;
 
 // The state of one quota.
 struct Budget {
@@ -385,7 +386,8 @@ void GrantAllowance(const OperationContext& context, const Mutation& mutation, M
   result.allowance = WriteAllowance{allowance.is_reserved ? allowance.limit_bytes : 0};
 }
 
-std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time) {
+std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time,
+                                            RecentAllowanceScans& scans) {
   if (volume.header.quotas.reservation.reserved_bytes == 0) return {};
   if (const auto* set = std::get_if<SetAttributes>(&operation);
       set != nullptr && IsBlockedByOwnAllowance(volume, *set)) {
@@ -402,7 +404,10 @@ std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation&
     AppendReservedAllowances(volume, volume.MakeKey(VolumeTable::kAllowances, *user_id), InodeId(), inodes);
   }
   if (const InodeId directory = FindDirectoryWithShortage(volume, operation, time)) {
-    AppendReservedAllowances(volume, prefix, directory, inodes);
+    if (std::chrono::abs(time - scans.time) >= kAllowanceScanLifetime) scans = {time};
+    const auto [scan, is_new] = scans.files_by_directory.try_emplace({volume.map.volume(), directory});
+    if (is_new) AppendReservedAllowances(volume, prefix, directory, scan->second);
+    inodes.insert(inodes.end(), scan->second.begin(), scan->second.end());
   }
   return inodes;
 }

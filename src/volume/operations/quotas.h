@@ -42,7 +42,15 @@ void RetainAllowance(LiveVolume& volume, Inode& file, SessionId holder);
 // Call it when the session `holder` ends.
 void ReleaseRetainedAllowances(LiveVolume& volume, SessionId holder);
 
+// Finding the allowances below a directory scans all of its volume's, and hundreds of hosts may need them at once. No
+// lease begins there during a shortage, so a result serves for a while. It is no replicated state.
+struct RecentAllowanceScans {
+  WallTime time{};
+  std::map<std::pair<VolumeId, InodeId>, std::vector<InodeId>> files_by_directory;
+};
+
 // Returns a bounded number of the files whose allowances have made `operation` fail with kRecallNeeded at about `time`.
-std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time);
+std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time,
+                                            RecentAllowanceScans& scans);
 
 }  // namespace rowan::volume

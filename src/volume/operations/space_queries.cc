@@ -90,7 +90,8 @@ Result<UserQuotaPage> ShardQueries::MeasureSpace(const ListUserQuotasRequest& re
 
 std::vector<InodeId> ShardQueries::ListBlockingAllowances(const Mutation& mutation, WallTime time) {
   const Result<LiveVolume*> found = shard_.FindVolume(mutation.volume);
-  return found.ok() ? volume::ListBlockingAllowances(**found, mutation.operation, time) : std::vector<InodeId>();
+  if (!found.ok()) return {};
+  return volume::ListBlockingAllowances(**found, mutation.operation, time, shard_.allowance_scans);
 }
 
 std::vector<std::pair<VolumeId, InodeId>> ShardQueries::ListFilesWithEstimatedAllocation() {

@@ -71,7 +71,7 @@ void DirectoryChecker::AddInode(const Inode& inode) {
   const InodeId parent = may_be_cyclic && header_.quotas.directories.cyclic_directories.contains(id) ? kRootInode
                          : id == kRootInode || !inode.parent                                         ? InodeId()
                                                              : GetAccountId(header_, inode.parent);
-  has_wrong_account_ |= account.parent != parent || account.quota_bytes != inode.quota_bytes;
+  has_wrong_account_ |= account.parent != parent || account.quota_bytes != inode.quota_bytes || !account.has_directory;
 }
 
 void DirectoryChecker::AddTotals(InodeId account, const DirectoryTotals& totals, uint64_t factor) {

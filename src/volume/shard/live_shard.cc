@@ -1,6 +1,7 @@
 #include "volume/shard/live_shard.h"
 
 #include "volume/map/reclamation.h"
+#include "volume/operations/directory_accounts.h"
 
 namespace rowan::volume {
 
@@ -87,6 +88,7 @@ void LiveShard::DeleteVolumeRecords(VolumeId id, size_t max_count) {
 }
 
 void LiveShard::FlushCaches() {
+  for (auto& [id, volume] : volumes) FlushPendingDifferences(volume);
   cache.Flush();
   if (std::exchange(is_header_dirty, false)) store.Put(Key(Table::kShard), EncodeToString(header));
   FlushVolumeHeaders();

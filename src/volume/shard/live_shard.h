@@ -3,6 +3,7 @@
 
 #include "volume/map/map_options.h"
 #include "volume/map/record_prefetcher.h"
+#include "volume/operations/quotas.h"
 #include "volume/shard/compaction_scanner.h"
 #include "volume/shard/object_lifecycle.h"
 #include "volume/shard/periodic_scanner.h"
@@ -65,6 +66,7 @@ struct LiveShard {
   CompactionScanner urgent_scanner;
   PeriodicScanner periodic_scanner{options.page_record_count};
   std::optional<VolumeExporter> exporter;
+  RecentAllowanceScans allowance_scans;
 };
 
 }  // namespace rowan::volume

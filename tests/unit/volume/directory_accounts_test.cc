@@ -205,6 +205,12 @@ class RandomTreeTest : public testing::TestWithParam<uint64_t> {
 
 TEST_P(RandomTreeTest, TotalsFollowRevertsTransactionsMirrorsAndClones) {
   TestMirror mirror;
+  // Another member of the shard, which flushes its caches at other times.
+  TestShard follower;
+  shard_.on_command = [&](const ShardCommand& command) {
+    follower.state->Apply(command);
+    if (command.time / 1s % 7 == 0) follower.state->FlushCaches();
+  };
   for (int round = 0; round < 25 && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
     for (int index = 0; index < 30; ++index) MutateTree(kRootInode);
@@ -224,6 +230,7 @@ TEST_P(RandomTreeTest, TotalsFollowRevertsTransactionsMirrorsAndClones) {
   EXPECT_TRUE(GetViewOf(shard_, kClone).RunQuery(GetDirectoryUsageQuery{kRootInode})->is_counting);
   CountAll(shard_);
   CompareWithRecount(GetViewOf(shard_, kClone));
+  EXPECT_EQ(follower.CheckMap().digest, shard_.CheckMap().digest);
 }
 
 TEST_P(RandomTreeTest, VolumeOfThePreviousReleaseIsCountedWhileItChanges) {

@@ -108,6 +108,11 @@ TEST_F(DirectoryQuotaTest, AllowanceIsReservedFromEveryQuotaAbove) {
   const Mutation write = MakeMutation(WriteData{CreateFile(show_), 0, false, MakePayload(3 * kMiB - kKiB)});
   EXPECT_EQ(Commit(write).code(), ErrorCode::kRecallNeeded);
   EXPECT_EQ(state->queries().ListBlockingAllowances(write, time), std::vector{lease.attributes->inode});
+  Reopen();
+  EXPECT_EQ(state->queries().ListBlockingAllowances(write, time), std::vector{lease.attributes->inode});
+  disk.read_count = 0;
+  EXPECT_EQ(state->queries().ListBlockingAllowances(write, time), std::vector{lease.attributes->inode});
+  EXPECT_EQ(disk.read_count, 0) << "the refusals of many hosts share one scan";
   EXPECT_FALSE(CreateLeasedFile(shot_).lease_epoch) << "a new lease would take what the recall frees";
   ASSERT_EQ(WriteBuffered(lease, kKiB), ErrorCode::kOk);
   ASSERT_TRUE(Mutate(ReturnWriteLease{lease.attributes->inode, lease.lease_epoch}).ok());
