@@ -36,11 +36,23 @@ A shared watch brings new attributes without a query, and a write lease or lock 
 watch of 0.4, which is only revoked, and neither of the others: buffered writes to a file that has moved out could only be lost or
 applied outside.
 
+| Gateway requests of a mount of the directory (one run, one gateway) | Grant for the volume | Path grant |
+|---|---|---|
+| Reading 200 small files, cold | 411 | 414 |
+| The same, three more times | 0 | 0 |
+| Queries beside the mutations of 100 creations | 10 | 407 |
+
+The last row is the price of withholding the leases that come with a mutation's result. The shard could answer those queries under the root
+and the tree key; that is not built. Tree jobs stay refused: they apply after their check, and a removal revokes the whole volume's leases.
+
 ## Hard links
 
 No record lists all names of a file. "Inside if every name is" would need one, and would let an unrelated link take a file away.
 "Inside if a recorded name is" checks each name against its directory entry, so a stale record only refuses. The price is `EPERM` for
 the names beyond nine.
+
+An unlinked file has no entry to check, and stays readable until it is reclaimed. The first version trusted its newest recorded name, which
+exposed a file whose last name was an unrecorded one outside. So the last unlink now records its directory (`RecordLastLink`).
 
 ## Snapshots and branches
 

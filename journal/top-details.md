@@ -22,3 +22,8 @@ A gateway sees inodes, and a render wave touches too many for a table, or for a 
 one with 5,000 frames that are each read once. **Each loop keeps one random request of every 4 ms, with their count**, and `top` asks the
 shards for the directories of those inodes. Nothing is resolved while nobody watches. A loop yields up to 250 samples a second, so a
 directory with 10% of its requests has a standard error of about a fifth of its rate.
+
+## Cost
+
+In one profile of a mount under a loop of `cat` and small writes, the job meter had 11 of 9,000 samples. The sampler had none of the 658
+samples of that nearly idle gateway; it has not been profiled under full load.

@@ -16,7 +16,7 @@ bool HasDirectory(VolumeMap& map, Version snapshot, InodeId id, absl::FunctionRe
   const Inode* inode = FindVisibleInode(map, snapshot, id);
   if (inode == nullptr) return false;
   if (inode->IsDirectory()) return predicate(id);
-  // Of a file that has had several names at once, an earlier one may have been the last.
+  // Without RecordLastLink, as before feature version 5, an earlier name may have been the last.
   if (!IsLinked(inode)) return inode->earlier_links.empty() && predicate(inode->parent);
   const auto is_matching_link = [&](InodeId parent, const std::string& name) {
     const Entry* entry =

@@ -43,4 +43,13 @@ bool UseRemainingLink(LiveVolume& volume, Inode& file) {
   return true;
 }
 
+void RecordLastLink(const OperationContext& context, Cached<Inode>& file, InodeId directory, std::string_view name) {
+  if (context.feature_version < kFeatureVersion5 || IsLinked(&file.value)) return;
+  if (file->parent == directory && file->earlier_links.empty()) return;
+  file->parent = directory;
+  file->name = name;
+  file->earlier_links.clear();
+  context.volume.SaveInode(file);
+}
+
 }  // namespace rowan::volume

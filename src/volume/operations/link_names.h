@@ -15,5 +15,8 @@ std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode);
 // If the most recent link of `file` is gone, replaces it with that one. Returns true if so; the caller then saves
 // `file`.
 bool UseRemainingLink(LiveVolume& volume, Inode& file);
+// Call it after `file` has lost a name in `directory`. If that was the last, it becomes the only recorded one, by which
+// a path grant covers the unlinked file or not. It saves `file` if that changes.
+void RecordLastLink(const OperationContext& context, Cached<Inode>& file, InodeId directory, std::string_view name);
 
 }  // namespace rowan::volume

@@ -270,6 +270,7 @@ OperationResult ApplyOperation(const OperationContext& context, const RemoveEntr
                   operation.caller_id, link);
   SetLinkTarget(context, link, nullptr);
   DropLink(context, *link.target);
+  RecordLastLink(context, *link.target, operation.directory, link.name);
   return MakeLinkResult(*link.target, link);
 }
 
@@ -288,7 +289,10 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   AuditLinkChange(context, action, operation.caller_id, source, &target);
   SetLinkTarget(context, source, is_exchange ? target.target : nullptr);
   SetLinkTarget(context, target, source.target);
-  if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);
+  if (!is_exchange && target.target != nullptr) {
+    DropLink(context, *target.target);
+    RecordLastLink(context, *target.target, operation.target_directory, target.name);
+  }
   MutationResult result = MakeLinkResult(*source.target, source);
   result.previous_target_directory_version = target.directory_version;
   if (target.target != nullptr) {

@@ -178,6 +178,23 @@ TEST_F(ConfinementTest, FileIsInsideWhileOneOfItsNamesIs) {
   EXPECT_FALSE(IsReadable(contract_));
 }
 
+TEST_F(ConfinementTest, UnlinkedFileBelongsToTheDirectoryOfItsLastName) {
+  Run(CreateLink{frame_, cache_, "final"});
+  Run(RemoveEntry{shot_, "frame"});
+  Run(RenameEntry{cache_, "particles", cache_, "final"});
+  EXPECT_TRUE(IsReadable(frame_));
+
+  // The last name is one that the file does not record, and its newest one was inside.
+  for (int index = 0; index < 8; ++index) Run(CreateLink{contract_, private_, std::to_string(index)});
+  Run(CreateLink{contract_, shot_, "link"});
+  Run(RemoveEntry{private_, "contract"});
+  for (int index = 0; index < 7; ++index) Run(RemoveEntry{private_, std::to_string(index)});
+  Run(RenameEntry{shot_, "link", shot_, "renamed"});
+  Run(RemoveEntry{shot_, "renamed"});
+  Run(RemoveEntry{private_, "7"});
+  EXPECT_FALSE(IsReadable(contract_));
+}
+
 TEST_F(ConfinementTest, NameThatTheFileDoesNotRecordIsRefusedWithItsCause) {
   for (int index = 0; index < 8; ++index) Run(CreateLink{contract_, private_, std::to_string(index)});
   Run(CreateLink{contract_, shot_, "link"});
