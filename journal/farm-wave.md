@@ -173,3 +173,17 @@ from all machines. No 5 s after the first had under 1,750. The longest call took
 
 **Not measured: `--write-back` under `release exec`.** That wave never started. Its mounts and its directories, which each machine
 creates one after the other, were ready 5 to 27 s after the start, for which about 35 s had been allowed. Nothing shows whether those options slowed them.
+
+## Why a publish takes 5 to 11 s
+
+The links of the two root sites are the limit, not the catalog or a straggler's timeout. Each release of the wave has 109 MB of new payload, and a root sends that to four children.
+On a quarter of the farm, the sites' logs gave:
+
+| Staging | MB | Seconds | A root sends, MB/s |
+|---|---|---|---|
+| One late site, alone | 109 | 1.4 | |
+| 10 idle sites | 1,079 | 16.7 to 20.7 | 250 |
+| 10 sites during four waves | 109 | 2.8 to 7.3 | 60 to 155, beside the hosts' reads |
+
+A child ended within 0.2 s of its root in most cases, so the tree is pipelined. The full-size run has no such logs. Its sites sent 178 MB/s to hosts, and its tree had one more level.
+Two children per site would halve a root's bytes and double the depth. That was not tried: on links of 25 Gbit/s, `site.staging_rate` is the limit first.

@@ -100,6 +100,7 @@ Status MapStore::Load(uint64_t payload_index_id) {
 Task<Result<std::vector<Status>>> MapStore::WriteUpdates(std::vector<Durability> requests) {
   Status status = co_await store_.Checkpoint();
   if (status.ok() && std::ranges::count(requests, Durability::kSynced) > 0) status = co_await backing_store_->Sync();
+  has_write_failed_ = !status.ok();
   // RocksDB recovers by itself only from a full disk, and refuses all writes after any other error.
   if (!status.ok() && status.code != ErrorCode::kNoSpace) SetError(status);
   ROWAN_CO_RETURN_IF_ERROR(status);
@@ -107,10 +108,17 @@ Task<Result<std::vector<Status>>> MapStore::WriteUpdates(std::vector<Durability>
 }
 
 Task<Status> MapStore::YieldAndCheckpoint() {
-  if (store_.GetDirtyBytes() >= options_.checkpoint_bytes) co_return co_await writes_.Submit(Durability::kBuffered);
+  if (store_.GetDirtyBytes() >= options_.checkpoint_bytes) {
+    co_await background_checkpoint_.Join();
+    if (has_write_failed_) co_return co_await writes_.Submit(Durability::kBuffered);
+    if (background_checkpoint_.size() == 0) background_checkpoint_.Spawn(WriteInBackground());
+  }
   co_await runtime_.Yield();
   co_return status();
 }
+
+// After a failure, the next YieldAndCheckpoint repeats the write and returns its result.
+Task<> MapStore::WriteInBackground() { std::ignore = co_await writes_.Submit(Durability::kBuffered); }
 
 bool MapStore::IsVerified() { return store_.Get(kVerifiedKey).has_value(); }
 

@@ -61,7 +61,8 @@ class MapStore {
 
   // Makes all earlier updates durable.
   Task<Status> Flush() { return writes_.Submit(Durability::kSynced); }
-  // Called between steps of a long job: bounds the unwritten updates, and lets requests run.
+  // Called between steps of a long job: bounds the unwritten updates, and lets requests run. The job continues
+  // while one checkpoint is written.
   Task<Status> YieldAndCheckpoint();
 
   const std::map<ReleaseKey, Release>& staged_releases() const { return staged_releases_; }
@@ -110,6 +111,7 @@ class MapStore {
                                                               uint64_t payload_index_id);
   Status Load(uint64_t payload_index_id);
   Task<Result<std::vector<Status>>> WriteUpdates(std::vector<Durability> requests);
+  Task<> WriteInBackground();
   void IndexViews();
   template <typename T>
   T DecodeValue(const std::optional<std::string_view>& value);
@@ -128,6 +130,8 @@ class MapStore {
   std::function<void()> view_change_handler_;
   // Serializes checkpoints, and keeps a cancelled caller from interrupting one.
   Batcher<Durability, Status> writes_;
+  bool has_write_failed_ = false;
+  TaskGroup background_checkpoint_;
 };
 
 }  // namespace rowan

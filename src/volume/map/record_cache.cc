@@ -126,6 +126,7 @@ void RecordCache::WriteDirtyEntries(size_t begin_index, size_t end_index) {
 }
 
 CacheEntry& RecordCache::Insert(std::unique_ptr<CacheEntry> entry) {
+  ++insertion_count_;
   UpdateCharge(*entry);
   const size_t hash = HashKey(entry->key);
   index_.GetPartition(hash).Insert(hash, *entry);
@@ -152,6 +153,17 @@ void RecordCache::AdvanceClock() {
   std::unique_ptr<CacheEntry> entry = std::move(clock_.front());
   clock_.pop_front();
   if (std::exchange(entry->was_used_, false)) return clock_.push_back(std::move(entry));
+  Evict(std::move(entry));
+}
+
+void RecordCache::EvictInsertedSince(uint64_t insertion_count) {
+  for (uint64_t count = std::min<uint64_t>(insertion_count_ - insertion_count, clock_.size()); count > 0; --count) {
+    Evict(std::move(clock_.back()));
+    clock_.pop_back();
+  }
+}
+
+void RecordCache::Evict(std::unique_ptr<CacheEntry> entry) {
   if (entry->dirty_index_ != CacheEntry::kClean) Write(*entry);
   total_bytes_ -= entry->charged_bytes_;
   RemoveFromIndex(*entry);

@@ -1,6 +1,6 @@
 // Decoded stamped records, absent ones included, with write-back of dirty ones and CLOCK eviction.
 //
-// Only Trim evicts, so references stay valid for a whole operation. No result may depend on what is cached: replicas of
+// No load evicts, so references stay valid for a whole operation. No result may depend on what is cached: replicas of
 // a shard have different caches, and must have equal stores after Flush.
 #pragma once
 
@@ -131,6 +131,10 @@ class RecordCache {
   // Writes up to `max_count` of them, in passes, so that one that keeps changing is written once per pass. Returns
   // false instead if so few are left that Flush is short.
   bool FlushPartly(size_t max_count);
+  // For bulk work whose records are not read again: evicts as many of the newest entries as have been inserted since
+  // `insertion_count` had this value. The index then does not grow, and other entries are not displaced.
+  void EvictInsertedSince(uint64_t insertion_count);
+  uint64_t insertion_count() const { return insertion_count_; }
   // Writes the dirty entries whose keys `is_urgent` accepts. It examines a rejected entry only once while that stays
   // dirty, so every call must pass the same function.
   void FlushUrgent(bool (*is_urgent)(std::string_view key));
@@ -152,10 +156,12 @@ class RecordCache {
   void WriteDirtyEntries(size_t begin_index, size_t end_index);
   void SwapDirtyEntries(size_t left_index, size_t right_index);
   void AdvanceClock();
+  void Evict(std::unique_ptr<CacheEntry> entry);
 
   WriteBehindStore& store_;
   CacheBudget::Account account_;
   size_t total_bytes_ = 0;
+  uint64_t insertion_count_ = 0;
   std::deque<std::unique_ptr<CacheEntry>> clock_;
   PartitionedHashTable<HashedPointerSet<CacheEntry>> index_;
   std::vector<CacheEntry*> dirty_entries_;

@@ -101,6 +101,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     std::vector<RecordKey> keys;
     keys.reserve(changes.size());
     for (const DecodedChange& change : changes) keys.push_back(change.key);
+    const uint64_t insertion_count = cache_.insertion_count();
     PreloadRecords(volume.map, std::move(keys), Chunk::kKind, {&local_base, 1});
     std::vector<MappedRange> ranges;
     uint64_t added_balance = 0;
@@ -121,6 +122,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     partial.cursor = page.next_cursor;
     partial.has_last_page = page.next_cursor.empty();
     SaveVolume(volume);
+    if (!partial.has_last_page) cache_.EvictInsertedSince(insertion_count);
     return ranges;
   }
 

@@ -1,6 +1,7 @@
 #include "volume/map/cache_budget.h"
 
 #include "unit/volume/test_shard.h"
+#include "volume/map/record_cache.h"
 
 namespace rowan {
 namespace {
@@ -40,6 +41,28 @@ TEST(CacheBudgetTest, ShardKeepsRecordsUpToTheSharedCapacity) {
   };
   EXPECT_EQ(count_repeated_reads(4 * kMiB), 0);
   EXPECT_EQ(count_repeated_reads(16 * kKiB), 1000);
+}
+
+TEST(RecordCacheTest, BulkWorkIsWrittenAndDisplacesNothing) {
+  TestShard shard;
+  WriteBehindStore store(shard.disk);
+  volume::RecordCache cache(store, {.cache_bytes = 64 * kKiB});
+  const auto make_key = [](uint64_t index) { return volume::Key(volume::Table::kStagingBalances, VolumeId(index)); };
+  for (uint64_t index = 0; index < 100; ++index) cache.Load<uint64_t>(make_key(index));
+  for (uint64_t index = 100; index < 10'000; index += 10) {
+    const uint64_t insertion_count = cache.insertion_count();
+    for (uint64_t offset = 0; offset < 10; ++offset) {
+      volume::Cached<uint64_t>& entry = cache.Load<uint64_t>(make_key(index + offset));
+      entry.stamp = Version(1);
+      entry.value = index + offset;
+      cache.MarkDirty(entry);
+      cache.Trim();
+    }
+    cache.EvictInsertedSince(insertion_count);
+  }
+  for (uint64_t index = 0; index < 10'000; ++index)
+    EXPECT_EQ(cache.Peek<uint64_t>(make_key(index)) != nullptr, index < 100);
+  EXPECT_EQ(cache.Load<uint64_t>(make_key(5000)).value, 5000);
 }
 
 }  // namespace
