@@ -37,7 +37,11 @@ class ObjectPacker {
 
  private:
   Task<Result<std::vector<Result<PackedData>>>> StoreObject(std::vector<BufferList> pieces, Duration timeout);
-  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache);
+  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache,
+                                                              TimePoint last_retry_time);
+  Result<PlacementChoice> ChoosePlacement(size_t byte_count);
+  // Fails if, before `deadline`, `group` seems to lack a write quorum while another has one. Otherwise it never ends.
+  Task<Status> DetectLostQuorum(PlacementGroupId group, size_t byte_count, TimePoint deadline);
   Task<> CacheWhileStoresWrite(ObjectId object, BufferList data);
 
   Runtime& runtime_;

@@ -74,6 +74,11 @@ bool GroupChooser::AreAllMembersReady(PlacementGroupId id) {
   return group != nullptr && RateGroup(*group) >= GroupRating::kAvoided;
 }
 
+bool GroupChooser::HasWriteQuorum(PlacementGroupId id) {
+  const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), id);
+  return group != nullptr && RateGroup(*group) >= GroupRating::kDegraded;
+}
+
 GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
   if (group.is_closed) return GroupRating::kAbsent;
   size_t full_count = 0;

@@ -18,6 +18,7 @@ class GroupChooser {
   Result<PlacementGroupId> ChooseUploadGroup(PlacementGroupId connected_group);
   // As PayloadClient::AreAllMembersReady.
   bool AreAllMembersReady(PlacementGroupId id);
+  bool HasWriteQuorum(PlacementGroupId id);
 
  private:
   // In ascending order of preference. In kAvoided all members are ready, but StoreHealth::IsAvoided holds for one.

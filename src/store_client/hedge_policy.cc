@@ -6,11 +6,12 @@ bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_ti
   health_.RecordLateRead(store);
   const TimePoint now = context_.runtime.Now();
   const bool is_late = now - start_time >= options_.max_hedge_delay;
-  const bool is_silent = IsSilentSince(store, now - options_.max_hedge_delay);
+  const bool is_silent = health_.IsSilentSince(store, now - options_.max_hedge_delay);
   // Stores count as overdue well before a call is exempt, so that the first overloaded one is not taken for faulty.
   const bool is_fault_likely = now - start_time >= options_.timeout / 6 && IsFaultLikely(store);
   const bool is_exempt = (is_late && is_silent) || (is_fault_likely && now - start_time >= options_.timeout / 3);
-  if (!is_exempt && !((is_late || IsSilentSince(store, wait_time)) && budget_.TrySpendHedge(read_count))) return false;
+  if (!is_exempt && !((is_late || health_.IsSilentSince(store, wait_time)) && budget_.TrySpendHedge(read_count)))
+    return false;
   // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
   if (is_silent) health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
   ++hedge_count_;
@@ -28,14 +29,6 @@ bool HedgePolicy::IsFaultLikely(NodeId store) {
   overdue_times_[store] = now;
   std::erase_if(overdue_times_, [&](const auto& entry) { return entry.second + options_.timeout < now; });
   return overdue_times_.size() <= kParityFragmentCount;
-}
-
-bool HedgePolicy::IsSilentSince(NodeId store, TimePoint time) const {
-  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
-  if (node == nullptr) return true;
-  // A store that has announced a queue is pinged that much later (ClientChannel::MonitorLiveness).
-  const RpcClient& client = context_.rpc_client;
-  return client.GetLastReceiveTime(node->address) + 2 * client.GetQueueingDelay(node->address) < time;
 }
 
 }  // namespace rowan

@@ -23,7 +23,6 @@ class HedgePolicy {
   bool TryHedgeAfterRefusal(NodeId store, size_t read_count);
 
  private:
-  bool IsSilentSince(NodeId store, TimePoint time) const;
   // Records that a call to `store` is overdue. Returns whether so few stores are that a fault is likelier than load.
   bool IsFaultLikely(NodeId store);
 

@@ -55,6 +55,8 @@ Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Codi
 
 bool PayloadClient::AreAllMembersReady(PlacementGroupId group) { return state_->chooser.AreAllMembersReady(group); }
 
+bool PayloadClient::HasWriteQuorum(PlacementGroupId group) { return state_->chooser.HasWriteQuorum(group); }
+
 void PayloadClient::RecordStoreFills(std::span<const StoreFill> fills) {
   for (const StoreFill& fill : fills) state_->health.RecordReport(fill);
 }

@@ -22,6 +22,8 @@ struct PayloadOptions {
   // Of a whole put or read, and of the silence of one store during it.
   Duration timeout = 1800ms;
   static constexpr Duration kSilenceTimeout = 1s;
+  // Puts prefer other groups once a store has sent nothing for this long, not even a reply to a ping.
+  static constexpr Duration kPutSuspicionDelay = 200ms;
   // A read also asks the next store when the last one has sent nothing at all for the first delay, or has not answered
   // within the second. A budget keeps such reads to a few percent, unless the store stays silent for the second.
   Duration min_hedge_delay = 30ms;
@@ -59,6 +61,8 @@ class PayloadClient : public RangeReader {
   Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
   // False if a put with `needs_all_fragments` into the group is expected to fail.
   bool AreAllMembersReady(PlacementGroupId group);
+  // Whether enough of the stores of `group` seem ready for a put to succeed.
+  bool HasWriteQuorum(PlacementGroupId group);
   // Makes ChoosePlacement prefer groups without the stores that are unwritable.
   void RecordStoreFills(std::span<const StoreFill> fills);
   // Succeeds once a write quorum has made the object durable (I2); the last member continues in the background. After a

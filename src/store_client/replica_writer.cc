@@ -123,6 +123,9 @@ Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index)
   Result<PutObjectResponse> result;
   if (const NodeInfo* node = FindStore(context_.cluster.topology(), member.store)) {
     sent_bytes_ += member.request.blocks.size();
+    TaskGroup silence_check;
+    // A rewrite has no waiting host, and its failure would be attributed to the link.
+    if (attempt->required_count < attempt->members.size()) silence_check.Spawn(SuspectIfSilent(member.store));
     result = co_await context_.rpc_client.Call(
         node->address, member.request, attempt->deadline - context_.runtime.Now(), PayloadOptions::kSilenceTimeout);
   }
@@ -140,6 +143,13 @@ Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index)
   --attempt->pending_count;
   if (attempt->is_in_background) health_.GetBacklogBytes(member.store) -= member.request.blocks.size();
   attempt->call_completed.NotifyAll();
+}
+
+Task<> ReplicaWriter::SuspectIfSilent(NodeId store) {
+  const TimePoint start_time = context_.runtime.Now();
+  co_await context_.runtime.Sleep(PayloadOptions::kPutSuspicionDelay);
+  co_await context_.runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
+  if (health_.IsSilentSince(store, start_time)) health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
 }
 
 }  // namespace rowan

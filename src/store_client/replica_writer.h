@@ -23,6 +23,7 @@ class ReplicaWriter {
   Task<Status> PutInEpoch(std::shared_ptr<Attempt> attempt);
   void StartCall(const std::shared_ptr<Attempt>& attempt, size_t index);
   Task<> CallMember(std::shared_ptr<Attempt> attempt, size_t index);
+  Task<> SuspectIfSilent(NodeId store);
 
   NodeContext context_;
   const PayloadOptions& options_;

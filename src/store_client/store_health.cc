@@ -35,6 +35,14 @@ NodeId StoreHealth::FindUsableHolder(const PlacementGroup& group, size_t index) 
   return {};
 }
 
+bool StoreHealth::IsSilentSince(NodeId store, TimePoint time) const {
+  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
+  if (node == nullptr) return true;
+  // A store that has announced a queue is pinged that much later (ClientChannel::MonitorLiveness).
+  const RpcClient& client = context_.rpc_client;
+  return client.GetLastReceiveTime(node->address) + 2 * client.GetQueueingDelay(node->address) < time;
+}
+
 bool StoreHealth::IsFull(NodeId store) {
   const TimePoint full_until = records_[store].full_until;
   return full_until != TimePoint() && context_.runtime.Now() < full_until;

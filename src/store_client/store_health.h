@@ -22,6 +22,8 @@ class StoreHealth {
   NodeId FindUsableHolder(const PlacementGroup& group, size_t index);
   bool IsFarBehind(NodeId store) { return GetBacklogBytes(store) >= options_.max_backlog_bytes; }
   bool IsFull(NodeId store);
+  // Meaningful only while a call to `store` has been in progress since `time`.
+  bool IsSilentSince(NodeId store, TimePoint time) const;
 
   // PutObjectResponse::fill of a recent put. Without one it is 0, so a store that was once fuller is tried again.
   uint32_t GetFill(NodeId store);

@@ -52,6 +52,35 @@ class StallTest : public ScenarioTest {
     }
   }
 
+  // 4 of 10 gateways and stores are cut off, with the leader or a follower. So a host's next gateway may be cut off
+  // too, and a third of the placement groups have no write quorum.
+  void ExpectStallsOfMinority(bool includes_leader, Duration max_stall) {
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      SCOPED_TRACE(fmt::format("seed {}", seed));
+      StartCluster({.seed = seed, .store_count = 10, .gateway_count = 10});
+      cluster_->simulator().SetNetworkLatency(1ms);
+      errors_.clear();
+      std::vector<std::pair<SimulatedClient*, InodeId>> writers;
+      for (size_t index = 0; index < 30; ++index) {
+        SimulatedClient& client = MountVolume({.preferred_server = fmt::format("gateway-{}", index % 10)});
+        writers.emplace_back(&client, CreateWrittenFile(client, client.host().name()));
+      }
+      for (const auto& [client, file] : writers) errors_.push_back(Start(WriteUntilError(*client, file)));
+      cluster_->RunFor(500ms + cluster_->runtime().GetRandomDuration(500ms));
+      const std::string leader = cluster_->FindLeader(volume_.group);
+      std::set<std::string> minority = {includes_leader ? leader : leader == "meta-0" ? "meta-1" : "meta-0"};
+      for (const int index : {0, 3, 5, 8}) {
+        minority.insert({fmt::format("gateway-{}", index), fmt::format("store-{}", index)});
+      }
+      cluster_->SetPartitioned(minority, true);
+      EXPECT_LT(MeasureLongestCall(6s) / 1ms, max_stall / 1ms);
+      EXPECT_TRUE(std::ranges::none_of(errors_, &Future<Status>::is_set));
+      EXPECT_THAT(last_completion_times_,
+                  testing::Each(testing::Pair(testing::_, testing::Gt(cluster_->runtime().Now() - 1s))));
+      last_completion_times_.clear();
+    }
+  }
+
   void InjectFault(const std::string& name, Fault fault, TaskGroup& throttles) {
     if (fault == Fault::kStarve) {
       throttles.Spawn(ThrottleHost(name));
@@ -80,7 +109,18 @@ class StallTest : public ScenarioTest {
     }
   }
 
+  Task<Status> WriteUntilError(SimulatedClient& client, InodeId file) {
+    Runtime& runtime = cluster_->runtime();
+    for (uint64_t write_id = 2;; co_await runtime.Sleep(runtime.GetRandomDuration(100ms))) {
+      const TimePoint start_time = runtime.Now();
+      ROWAN_CO_RETURN_IF_ERROR(co_await client.WritePattern(file, kRange, write_id++));
+      longest_call_ = std::max(longest_call_, runtime.Now() - start_time);
+      last_completion_times_[file] = runtime.Now();
+    }
+  }
+
   std::vector<Future<Status>> errors_;
+  std::map<InodeId, TimePoint> last_completion_times_;
   Duration longest_call_{};
 };
 
@@ -105,6 +145,10 @@ TEST_F(StallTest, StoreFault) {
 TEST_F(StallTest, FailureDomainFault) {
   for (const Fault fault : {Fault::kKill, Fault::kPause, Fault::kStarve}) ExpectStallsOfFailureDomain(fault, 1500ms);
 }
+
+TEST_F(StallTest, MinorityWithLeaderIsCutOff) { ExpectStallsOfMinority(/*includes_leader=*/true, 1500ms); }
+
+TEST_F(StallTest, MinorityWithFollowerIsCutOff) { ExpectStallsOfMinority(/*includes_leader=*/false, 1500ms); }
 
 TEST_F(StallTest, SingleShortPausesCauseNoFailover) {
   StartLoad(/*seed=*/1);

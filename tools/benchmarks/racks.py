@@ -9,7 +9,7 @@ import argparse
 import json
 import shutil
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
@@ -66,8 +66,8 @@ class RackCluster:
         self.cluster.resume_node(name)
 
     @contextmanager
-    def cut_off_rack(self, role: str) -> Iterator[None]:
-        self.network.partition([self.find_rack(role)[0]])
+    def cut_off_rack(self, role: str, other_indexes: Sequence[int] = ()) -> Iterator[None]:
+        self.network.partition([self.find_rack(role)[0], *other_indexes])
         yield
         self.network.heal()
 
@@ -99,13 +99,15 @@ class RackCluster:
         self.start_nodes(names)
 
 
-FAULTS = {f"{name}-{role}": (function, role) for name, function, roles in [
+FAULT_KINDS: list[tuple[str, Callable[..., AbstractContextManager[None]], list[str]]] = [
     ("restart", RackCluster.restart_node, ["meta", "follower", "gateway", "store"]),
     ("pause", RackCluster.pause_node, ["meta", "gateway"]),
     ("maintain-rack", RackCluster.maintain_rack, ["meta"]),
     ("kill-rack", RackCluster.kill_rack, ["meta"]),
     ("cut-rack", RackCluster.cut_off_rack, ["meta", "follower"]),
-    ("kill-all", RackCluster.kill_all_but_restart_without_rack, ["meta"])] for role in roles}
+    ("cut-two-racks", partial(RackCluster.cut_off_rack, other_indexes=[META_COUNT]), ["meta", "follower"]),
+    ("kill-all", RackCluster.kill_all_but_restart_without_rack, ["meta"])]
+FAULTS = {f"{name}-{role}": (function, role) for name, function, roles in FAULT_KINDS for role in roles}
 
 
 def measure_fault(cluster: Cluster, fault: Fault, seconds: int, load_options: list[str]) -> str:
