@@ -57,3 +57,19 @@ The second was that TCP retransmits only what is lost. Without any loss, that ma
 
 With 12,800 mounts and all servers overloaded, hosts left a "much slower" server over 2,100 times in 50 s. They do not herd, because each has its own order of the servers.
 But nothing bounded the rate, and a move repeats the requests in progress. After one, a host now stays for 2 s, then 8, 32 and 60. That farm was not run again.
+
+## Advised moves
+
+On a quarter of the farm, probes were 8% of the gateways' requests under the peak load, and 17% in a wave of small tasks: 150,000 to 210,000 in each run.
+Before a host followed advice, it tested the new gateway for packet loss, with 100 serial probes over a connection of their own. The machines differed in
+speed, so sessions moved all the time. That these tests were most of the probes is inferred from the counts; hosts with slow calls also probe twice a second.
+
+| Option | Verdict |
+|---|---|
+| A shorter series | Reasoned: 20 probes miss a loss of 5% one time in three. |
+| Fewer moves | Reasoned: they had given the fastest gateway four times the load of the slowest. |
+| Each host remembers its results | Reasoned: with 120 gateways, nearly every target is new to it. |
+| A gateway tests its own link against two meta servers after stalls, and withdraws its load report while it loses packets | Kept. It also protects new sessions. A host still tests a gateway that has failed it. |
+
+A move then costs about 25 probes in the simulator, including those of moves that have not ended. If only the path from the hosts loses packets, each host now
+has to find that out once, by using the gateway.

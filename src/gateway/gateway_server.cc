@@ -92,8 +92,8 @@ struct GatewayServer::State {
 
   NodeContext context;
   const GatewayOptions options;
-  MetaLatencyMonitor latency_monitor{context};
   SessionBalancer balancer{context};
+  MetaLatencyMonitor latency_monitor{context, [this] { balancer.RecordFailure(); }};
   CallReceiver<SessionBalancer> balancer_receiver{context.runtime, balancer};
   GatewayWorker::Shared shared{options, balancer_receiver.remote(),
                                std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};

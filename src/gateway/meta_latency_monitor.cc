@@ -3,6 +3,7 @@
 #include "cluster/slow_nodes.h"
 #include "rpc/packet_loss.h"
 #include "rpc/schema/relay.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
@@ -10,15 +11,21 @@ namespace {
 constexpr Duration kComparisonInterval = 1s;
 constexpr Duration kConfirmationInterval = 200ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMaxStallAge = 10s;
+constexpr size_t kOwnLinkTestCount = 2;
 
 }  // namespace
 
-MetaLatencyMonitor::MetaLatencyMonitor(NodeContext context) : context_(context) { tasks_.Spawn(RunComparisons()); }
+MetaLatencyMonitor::MetaLatencyMonitor(NodeContext context, std::function<void()> report_own_loss)
+    : context_(context), report_own_loss_(std::move(report_own_loss)) {
+  tasks_.Spawn(RunComparisons());
+}
 
 Task<> MetaLatencyMonitor::RunComparisons() {
   while (true) {
     co_await context_.runtime.Sleep(slow_counts_.empty() ? kComparisonInterval : kConfirmationInterval);
     ReportSlowServers(co_await ProbeMetaServers());
+    if (own_link_check_.size() == 0) own_link_check_.Spawn(CheckOwnLink());
   }
 }
 
@@ -72,6 +79,22 @@ Task<> MetaLatencyMonitor::ReportWhileLosingPackets(GroupId group, GroupMember m
     co_await context_.runtime.Sleep(kComparisonInterval);
   } while (client.GetLastStallTime(member.address) > start_time);
   loss_test_times_[member.node] = start_time;
+}
+
+Task<> MetaLatencyMonitor::CheckOwnLink() {
+  RpcClient& client = context_.rpc_client;
+  std::vector<Task<Result<size_t>>> tests;
+  for (const auto& [id, node] : context_.cluster.topology().nodes) {
+    if (node.kind != NodeKind::kMeta || tests.size() == kOwnLinkTestCount) continue;
+    const TimePoint stall_time = client.GetLastStallTime(node.address);
+    if (stall_time != TimePoint() && context_.runtime.Now() < stall_time + kMaxStallAge) {
+      tests.push_back(CountLostProbes(client, node.address, client.EncodeRequest(ProbeRequest{})));
+    }
+  }
+  if (tests.size() < kOwnLinkTestCount) co_return;
+  const auto has_loss = [](const Result<size_t>& count) { return count.ok() && *count > 0; };
+  if (std::ranges::all_of(co_await RunAll(std::move(tests)), has_loss)) report_own_loss_();
+  co_await context_.runtime.Sleep(kComparisonInterval);
 }
 
 void MetaLatencyMonitor::SendReport(GroupId group, const Address& member_address, const Address& receiver_address) {

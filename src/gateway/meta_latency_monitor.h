@@ -2,9 +2,12 @@
 // another, or that loses packets, as it would an unreachable one. That server hands over its groups if most gateways do
 // so (meta/server/call_relay.h).
 //
+// If packets are lost to two meta servers, this gateway's own link is the likely cause, and it reports itself instead.
+//
 // The probes go to the servers' main loops, which run no group, so a leader's load does not delay them.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "cluster/cluster_view.h"
@@ -13,7 +16,8 @@ namespace rowan {
 
 class MetaLatencyMonitor {
  public:
-  explicit MetaLatencyMonitor(NodeContext context);
+  // `report_own_loss` is called every few seconds while this gateway loses packets.
+  MetaLatencyMonitor(NodeContext context, std::function<void()> report_own_loss);
 
  private:
   using RoundTripTimes = std::map<NodeId, Duration>;
@@ -24,13 +28,17 @@ class MetaLatencyMonitor {
   void ReportSlowServers(const RoundTripTimes& times);
   // Tests `member` for as long as its links keep stalling.
   Task<> ReportWhileLosingPackets(GroupId group, GroupMember member, Address reference_address);
+  // Tests two meta servers whose links have stalled lately, if there are two.
+  Task<> CheckOwnLink();
   void SendReport(GroupId group, const Address& member_address, const Address& receiver_address);
 
   NodeContext context_;
+  const std::function<void()> report_own_loss_;
   // The number of consecutive comparisons, up to the last, in which each server was slow.
   std::map<NodeId, size_t> slow_counts_;
   // Stalls before these times have been examined. TimePoint::max() during a test.
   std::map<NodeId, TimePoint> loss_test_times_;
+  TaskGroup own_link_check_;
   TaskGroup tasks_;
 };
 

@@ -86,6 +86,39 @@ TEST_F(GatewayChoiceTest, BusyVolumeSpreadsBeyondItsHomeGateways) {
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
 }
 
+TEST_F(GatewayChoiceTest, AdvisedMoveCostsFewProbes) {
+  StartFarm();
+  cluster_->simulator().SetNetworkLatency(10ms);
+  const std::vector<SimulatedClient*> clients = MountVolumes(24);
+  const auto sum_metric = [&](const std::string& name) {
+    uint64_t sum = 0;
+    for (SimulatedClient* client : clients) sum += cluster_->GetMetric(name, client->host().name());
+    return sum;
+  };
+  const std::string probes = R"(rpc_calls_total{method="ListServers"})";
+  const uint64_t initial_probe_count = sum_metric(probes);
+  const uint64_t expected_move_count = sum_metric("client_gateway_moves_total") + 8;
+  StartWriters(clients, /*stream_count=*/20);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return sum_metric("client_gateway_moves_total") >= expected_move_count; }));
+  EXPECT_LT(sum_metric(probes) - initial_probe_count, 8 * 50);
+}
+
+TEST_F(GatewayChoiceTest, GatewayThatLosesPacketsGetsNoSessionUntilItRecovers) {
+  StartCluster({.gateway_count = 3});
+  cluster_->simulator().SetNetworkLatency(10ms);
+  std::vector<SimulatedClient*> clients = MountVolumes(12);
+  std::erase_if(clients, [address = GetGatewayAddress("gateway-0")](SimulatedClient* client) {
+    return client->pool().current_address() == address;
+  });
+  const auto is_in_use = [&] { return CountSessions(clients).contains(GetGatewayAddress("gateway-0")); };
+  cluster_->simulator().SetHostLink("gateway-0", {.loss_percent = 5});
+  cluster_->RunFor(30s);
+  StartWriters(clients, /*stream_count=*/8);
+  EXPECT_FALSE(cluster_->WaitUntil(is_in_use, 20s));
+  cluster_->simulator().SetHostLink("gateway-0", {});
+  EXPECT_TRUE(cluster_->WaitUntil(is_in_use, 120s));
+}
+
 TEST_F(GatewayChoiceTest, OnlySessionDoesNotMoveBecauseOfItsOwnLoad) {
   StartCluster({.gateway_count = 3});
   cluster_->simulator().SetNetworkLatency(40ms);

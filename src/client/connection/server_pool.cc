@@ -414,7 +414,10 @@ Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
   const Address target = (*advice)->address;
   if (IsAvoided(target)) co_return;
   // A slow gateway that its clients have left has the lowest load. A new session does not wait for this check.
-  const bool is_slow = !request.is_new_session && co_await MayBeMuchSlower(rpc_client_, target, origin);
+  // One that loses packets on all its paths is not advised, so only one that has failed this client is tested for that.
+  const bool is_slow =
+      !request.is_new_session &&
+      co_await MayBeMuchSlower(rpc_client_, target, origin, /*tests_for_loss=*/avoided_until_.contains(target));
   // This also opens the connection, so that no operation waits for the handshake.
   if (is_slow || !(co_await RefreshServers(target)).ok()) {
     AvoidServer(target);

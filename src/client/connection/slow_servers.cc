@@ -84,10 +84,10 @@ Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address referenc
   co_return co_await HasSlowProbes(rpc_client, address, reference_address, kLeavingCriterion);
 }
 
-Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {
+Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address, bool tests_for_loss) {
   std::vector<Task<bool>> tests;
   tests.push_back(HasSlowProbes(rpc_client, address, reference_address, kOptionalMoveCriterion));
-  tests.push_back(HasPacketLoss(rpc_client, address, reference_address));
+  if (tests_for_loss) tests.push_back(HasPacketLoss(rpc_client, address, reference_address));
   co_return std::ranges::count(co_await RunAll(std::move(tests)), true) > 0;
 }
 

@@ -18,9 +18,10 @@ Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Durat
 // Probes both servers at the same times for 0.2 to 0.5 s, so that a slow client or uplink affects both. It repeats a
 // positive comparison if the reference has lately stalled.
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
-// As IsMuchSlower, but a smaller difference, two slow probes or packet loss suffice. A move to `address` is optional,
-// and so needs more evidence than a stay.
-Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
+// As IsMuchSlower, but a smaller difference or two slow probes suffice, and with `tests_for_loss` packet loss. A move
+// to `address` is optional, and so needs more evidence than a stay. The test for loss costs a handshake and 100 probes.
+Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address,
+                           bool tests_for_loss = true);
 // See rpc/packet_loss.h.
 Task<bool> HasPacketLoss(RpcClient& rpc_client, Address address, Address reference_address);
 
