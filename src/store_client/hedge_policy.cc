@@ -10,8 +10,9 @@ bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_ti
   // Stores count as overdue well before a call is exempt, so that the first overloaded one is not taken for faulty.
   const bool is_fault_likely = now - start_time >= options_.timeout / 6 && IsFaultLikely(store);
   const bool is_exempt = (is_late && is_silent) || (is_fault_likely && now - start_time >= options_.timeout / 3);
-  if (!is_exempt && !((is_late || health_.IsSilentSince(store, wait_time)) && budget_.TrySpendHedge(read_count)))
+  if (!is_exempt && !((is_late || health_.IsSilentSince(store, wait_time)) && budget_.TrySpendHedge(read_count))) {
     return false;
+  }
   // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
   if (is_silent) health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
   ++hedge_count_;

@@ -54,8 +54,8 @@ def measure_sustained_rate(cluster: Cluster, seconds: int, *options: object) -> 
     report = run_load(cluster, *options, "--warmup=0", f"--duration={seconds}")
     rates = [interval["reads"] + interval["writes"] for interval in report["timeline"]]
     rate = int(statistics.mean(rates[2 * seconds // 3:]))
-    print(f"closed loop: {format_report(report)}; sustained {rate}/s; thousands in each 5 s: "
-          + " ".join(f"{statistics.mean(rates[index:index + 5]) / 1000:.0f}" for index in range(0, len(rates), 5)), flush=True)
+    print(f"closed loop: {format_report(report)}; sustained {rate}/s; thousands/s in each 5 s:",
+          *(round(statistics.mean(rates[index:index + 5]) / 1000) for index in range(0, len(rates), 5)), flush=True)
     return rate
 
 

@@ -60,8 +60,9 @@ TEST(RecordCacheTest, BulkWorkIsWrittenAndDisplacesNothing) {
     }
     cache.EvictInsertedSince(insertion_count);
   }
-  for (uint64_t index = 0; index < 10'000; ++index)
+  for (uint64_t index = 0; index < 10'000; ++index) {
     EXPECT_EQ(cache.Peek<uint64_t>(make_key(index)) != nullptr, index < 100);
+  }
   EXPECT_EQ(cache.Load<uint64_t>(make_key(5000)).value, 5000);
 }
 
