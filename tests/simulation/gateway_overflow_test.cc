@@ -253,7 +253,8 @@ TEST_F(GuessCreditTest, HostsThatCompeteForASiteWasteLittle) {
     host.content->Prefetch(file, {0, kFileBytes}, PrefetchKind::kNeighbor);
   }
   cluster_.RunFor(15s);
-  EXPECT_LT(cluster_.GetMetric("client_prefetched_bytes_total"), kHostCount * 3 * kMiB);
+  // The first replies show no competitors yet, so some hosts exceed 2.5 MiB. Without the rule, all spend their credit.
+  EXPECT_LT(cluster_.GetMetric("client_prefetched_bytes_total"), kHostCount * ReleaseContent::kInitialCreditBytes / 2);
 }
 
 TEST_F(GatewayOverflowTest, RemoteHostsDoNotUseGateways) {
