@@ -125,3 +125,32 @@ of 7 GiB on the first. On that other VM, with the period of 2 s, a wave of 30 s 
 
 The two lower intervals were not traced, and recycling did not bring the gain that the cheaper overwrites predict. More frequent reports
 from busy sessions could save another 4 s of garbage, but one idle session on the volume would undo that, so it was not built.
+
+## The same with floors, and the recommended wave
+
+An idle VM, with the default assets and 6 s per wave. One run each, except that the first row has the range of three. Cached MooseFS made 84 tasks/s there, at 201 ms of CPU time.
+
+| Experiment | Default: tasks/s | CPU per task, ms | Recommended: tasks/s | CPU per task, ms |
+|---|---|---|---|---|
+| None | 119 to 121 | 124 to 134 | 148 to 156 | 95 to 97 |
+| `fs.fuse.max_pages_limit=256` | 119 | 122 | 149 | 93 |
+| A directory per task | 129 | 121 | 176 | 88 |
+| Everything on tmpfs | 146 | 141 | 192 | 96 |
+| No disk caches on the hosts | 127 | 123 | 158 | 91 |
+| Servers do not poll | 123 | 124 | | |
+| Two threads for a mount's links to stores, not four | 119 | 122 | | |
+| Bulk writes reach the device in pieces of 256 KiB, so that commits pass between them | 119 | 125 | 153 | 93 |
+| `fallocate` of a bulk segment, which saves 0.6 metadata writes per batch | 121 | 126 | 155 | 92 |
+| Both | | | 160 | 90 |
+| Write-back pieces of 512 KiB; of 4 MiB | | | 142; 149 | 99; 86 |
+
+None of these changes was kept, because one run does not separate 5% from the noise. Pieces of 4 MiB deserve a second look for their CPU time and their fewer commits.
+
+- **The default wave waits for the device**, which is 98% busy with 24,000 writes and 4,000 flushes per second, at 950 MB/s. Its 16 writes are 152 of a task's 260 ms. Each has three
+  synced writes in series, and each of those is three device requests: data, inode and flush. Half of the machine's cores are idle.
+- **The recommended wave waits for the kernel's lock on the output directory.** Create, rename and unlink take over 60 ms each, and under 20 with a directory per task. Each of the 4 hosts has
+  one such change in progress at a time, of about 9 ms. Without that lock the disk takes 1,395 MB/s and is 90% busy.
+- **27 ms of a default task's CPU time are in the mounts' device threads**, and 4 of a recommended one's. The difference is the lookups of `current`, and the polling between them.
+
+**A false wrong answer.** Two of 13 recommended waves reported a stale release. The benchmark took its floor after the job's pin, which lasts 11 ms, so
+another task could see the new release in between. It now takes the floor before.

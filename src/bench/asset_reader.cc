@@ -22,9 +22,8 @@ bool StatPath(const std::string& path, struct stat& attributes) {
 
 }  // namespace
 
-Result<AssetReader> AssetReader::Open(const std::string& directory, Pinning pinning, VersionFloor& release_floor,
-                                      DistinctBytes& distinct_bytes) {
-  const uint64_t floor = release_floor.Get();
+Result<AssetReader> AssetReader::Open(const std::string& directory, Pinning pinning, uint64_t min_version,
+                                      VersionFloor& release_floor, DistinctBytes& distinct_bytes) {
   AssetReader reader;
   std::error_code error;
   reader.directory_ =
@@ -34,9 +33,9 @@ Result<AssetReader> AssetReader::Open(const std::string& directory, Pinning pinn
   reader.release_floor_ = &release_floor;
   reader.distinct_bytes_ = &distinct_bytes;
   ROWAN_ASSIGN_OR_RETURN(reader.manifest_, ReadAssetManifest(reader.directory_));
-  if (reader.manifest_.version < floor) {
+  if (reader.manifest_.version < min_version) {
     return MakeWrongAnswer("stale release: {} has version {} after version {} was seen", directory,
-                           reader.manifest_.version, floor);
+                           reader.manifest_.version, min_version);
   }
   release_floor.Raise(reader.manifest_.version);
   return reader;

@@ -20,8 +20,9 @@ enum class Pinning : uint8_t {
 
 class AssetReader {
  public:
-  static Result<AssetReader> Open(const std::string& directory, Pinning pinning, VersionFloor& release_floor,
-                                  DistinctBytes& distinct_bytes);
+  // `min_version` is the value of `release_floor` before the task began, and so before its job was pinned.
+  static Result<AssetReader> Open(const std::string& directory, Pinning pinning, uint64_t min_version,
+                                  VersionFloor& release_floor, DistinctBytes& distinct_bytes);
 
   // Probes the search paths in order, and reads the file from the one that has it.
   Status LoadSmallFile(uint32_t index) const;

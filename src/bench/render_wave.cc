@@ -126,9 +126,10 @@ class RenderWave {
   Result<uint32_t> RunTask(size_t worker_index, uint64_t frame_number, bool is_cold, RandomGenerator& random,
                            CallProfile& profile) {
     const Clock::time_point start_time = Clock::now();
+    const uint64_t min_version = release_floor_.Get();
     ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<PinnedJob> job, StartJob(worker_index, profile));
     ROWAN_ASSIGN_OR_RETURN(const uint32_t asset_version,
-                           ReadAssets(worker_index, frame_number, job.get(),
+                           ReadAssets(worker_index, frame_number, job.get(), min_version,
                                       is_cold ? std::optional(start_time) : std::nullopt, random, profile));
     std::optional<PhaseTimer> timer(std::in_place, profile, "live_cache");
     const Status cache_status = shots_.CheckLiveCache(worker_index);
@@ -161,7 +162,7 @@ class RenderWave {
   }
 
   // Returns the asset version. `cold_start_time` is that of a thread's first task.
-  Result<uint32_t> ReadAssets(size_t worker_index, uint64_t frame_number, const PinnedJob* job,
+  Result<uint32_t> ReadAssets(size_t worker_index, uint64_t frame_number, const PinnedJob* job, uint64_t min_version,
                               std::optional<Clock::time_point> cold_start_time, RandomGenerator& random,
                               CallProfile& profile) {
     const size_t host_count = options_.asset_directories.size();
@@ -180,7 +181,7 @@ class RenderWave {
     ROWAN_ASSIGN_OR_RETURN(
         const AssetReader assets,
         AssetReader::Open(job ? job->asset_directory() : options_.asset_directories[host_index],
-                          job ? Pinning::kByJob : pinning, release_floor_, distinct_bytes_[host_index]));
+                          job ? Pinning::kByJob : pinning, min_version, release_floor_, distinct_bytes_[host_index]));
     const AssetManifest& manifest = assets.manifest();
     for (size_t index = 0; index < options_.small_file_count; ++index) {
       ROWAN_RETURN_IF_ERROR(assets.LoadSmallFile(draw_asset_index(small_files_, manifest.small_file_count)));

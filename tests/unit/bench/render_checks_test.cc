@@ -29,8 +29,8 @@ class RenderChecksTest : public testing::Test {
     fs::create_directory_symlink(name, root_ / "current");
   }
   Result<AssetReader> OpenCurrent(bool is_pinned) {
-    return AssetReader::Open(root_ / "current", is_pinned ? Pinning::kResolvedOnce : Pinning::kNone, floor_,
-                             distinct_bytes_);
+    return AssetReader::Open(root_ / "current", is_pinned ? Pinning::kResolvedOnce : Pinning::kNone, floor_.Get(),
+                             floor_, distinct_bytes_);
   }
 
   const fs::path root_ = fs::temp_directory_path() / fmt::format("rowan-render-{:x}", CreateRandomSeed());
@@ -68,6 +68,16 @@ TEST_F(RenderChecksTest, AnUpdateWritesOnlyChangedFiles) {
   const AssetReader reader = *OpenCurrent(true);
   for (uint32_t index = 0; index < 30; ++index) EXPECT_EQ(reader.LoadSmallFile(index).message, "");
   EXPECT_EQ(reader.StreamGeometry(0).message, "");
+}
+
+TEST_F(RenderChecksTest, JobMayKeepOnlyAReleaseThatWasCurrentWhenItBegan) {
+  WriteRelease("1", 1);
+  floor_.Raise(2);
+  const auto open_job = [&](uint64_t min_version) {
+    return AssetReader::Open(root_ / "1", Pinning::kByJob, min_version, floor_, distinct_bytes_).status();
+  };
+  EXPECT_EQ(open_job(1).message, "");
+  EXPECT_NE(open_job(2).message.find("stale release"), std::string::npos);
 }
 
 TEST_F(RenderChecksTest, DetectsWrongTruncatedAndSpuriousFiles) {
