@@ -21,10 +21,10 @@ On an idle host those bytes are nearly free, and they save serial round trips. S
 
 ## The rule
 
-Under contention 9.5 MiB of the credit are withheld. A hit earns its bytes and 8 KiB, so guesses of 27 KiB continue from a hit rate of 77%. A miss earns 1%, not 5%.
+Under contention 9.5 MiB of the credit are withheld. A hit earns its bytes and 16 KiB, so guesses of 27 KiB continue from a hit rate of 63%. A miss earns 1%, not 5%.
 Fetches for a staged release spend the credit too, and otherwise wait. A job's replay keeps its window, because earlier tasks are its evidence.
 
-12 new hosts on 2 cores of a busy machine, with the farm's task, on loopback. Counts per task, one run each; the mount's CPU time varied by 50% between equal runs.
+12 new hosts on 2 cores of a busy machine, with the farm's task, on loopback, and with 8 KiB for a hit. Counts per task, one run each; the mount's CPU time varied by 50% between equal runs.
 
 | | MB | Packets with requests | All packets | Page faults | MB of anonymous memory |
 |---|---|---|---|---|---|
@@ -39,4 +39,23 @@ Fetches for a staged release spend the credit too, and otherwise wait. A job's r
 So the rule trades 14 MB of a first task for 120 serial misses, and over four tasks 5 MB for 110. The 24 MB are 18.5 MB of distinct bytes, rounded to pages, with the
 kernel's read-ahead and the listings. Gap filling added under 1 MB.
 
-`GuessCreditTest` has the cases. Without the rule, its host wastes 13.2 MB instead of under 3, and its 16 hosts on one site 201 MB instead of under 50.
+8 KiB for a hit was too little: `testtex` then paid 250 more misses for 5 MB. `tools/benchmark.py cold-tasks` on a machine with 4 to 5 runnable threads per core, two runs each:
+
+| | Wave: MB | Packets with requests | `testtex`: MB | Packets with requests |
+|---|---|---|---|---|
+| Before | 42, 40 | 676, 651 | 30, 29 | 363, 353 |
+| 8 KiB | 29, 30 | 762, 786 | 24, 24 | 612, 602 |
+| **16 KiB** | 29, 29 | 745, 741 | 27, 27 | 519, 474 |
+
+Blender streams its textures, and received 190 MB before and with 8 KiB. A single contended task may thus take longer, for the other tasks' gain.
+
+`GuessCreditTest` has the cases. Without the rule, its host wastes 13.2 MB instead of under 3, and its 16 hosts on one site 201 MB instead of about 50.
+
+## What remains on a contended host
+
+| Cost | Measurement |
+|---|---|
+| Wake-ups | A cold task sends 640 LOOKUPs and 780 READs, and about 1,000 more LOOKUPs through `current`. Pinned tasks on `--write-back` mounts cost 1,600 hosts 927 ms instead of 1,220. |
+| Timers | With 30 hosts on one core and six gateways, a mount woke 2,800 times per task instead of 2,150. The suspect is each link's liveness check, every 100 ms. |
+| The kernel's new pages for the files | 6% of a farm host's samples |
+| The kernel's read-ahead | Under 1 MB per task: a limit of 16 KiB gave 22.8 MB instead of 23.5, for 90 more requests |

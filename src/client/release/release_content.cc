@@ -19,7 +19,6 @@ constexpr uint64_t kMissCreditPercent = 5;
 // Under contention, guesses may lose only 2.5 MiB of the initial credit, and a hit earns only the CPU time of the miss
 // that it has saved (journal/guesses-under-contention.md).
 constexpr uint64_t kWithheldCreditBytes = ReleaseContent::kInitialCreditBytes - 5 * kMiB / 2;
-constexpr uint64_t kContendedSavedMessageBytes = 8 * kKiB;
 constexpr uint64_t kContendedMissCreditPercent = 1;
 constexpr Duration kContentionPollInterval = 1s;
 
@@ -103,8 +102,7 @@ Task<Result<BufferList>> ReleaseContent::Read(ReleasedFile file, ByteRange range
   }
   read_missing(range.offset + range.length);
   if (hit_bytes > 0) {
-    AddCredit(IsContended() ? hit_bytes + kContendedSavedMessageBytes
-                            : hit_bytes * kHitCreditPercent / 100 + kSavedMessageBytes);
+    AddCredit((IsContended() ? hit_bytes : hit_bytes * kHitCreditPercent / 100) + kSavedMessageBytes);
   }
   co_return co_await ConcatenateReads(std::move(reads));
 }
