@@ -27,6 +27,13 @@ Access GetRequiredAccess(const Mutation& mutation) {
   return GetProperties(mutation.operation).grant == RequiredGrant::kWrite ? Access::kWrite : Access::kRead;
 }
 
+// `support` is the result of a check of the feature version. A gateway with an empty or old disk does not know that
+// version until the catalog answers, so its refusal must send the host to another gateway.
+Status ConfirmRefusal(const ClusterView& cluster, Status support) {
+  if (support.ok() || cluster.is_topology_confirmed()) return support;
+  return MakeError(ErrorCode::kUnavailable, "{} has yet to learn the cluster's feature version", cluster.self().name);
+}
+
 // Keeps one client's oversized request from failing the batch that it would share with others.
 Status CheckMutationSize(const MutateRequest& request) {
   if (const size_t count =
@@ -169,11 +176,12 @@ Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& pee
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
                             co_await ResolveRoute(peer, volume, Access::kRead, kAcceptPathGrant));
   if (std::holds_alternative<ListTransactionsQuery>(request.query.query)) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
+    ROWAN_CO_RETURN_IF_ERROR(ConfirmRefusal(context_.cluster, CheckTransactionSupport(context_.cluster.topology())));
   }
   if (std::holds_alternative<GetDirectoryUsageQuery>(request.query.query)) {
     ROWAN_CO_RETURN_IF_ERROR(
-        CheckFeatureVersion(context_.cluster.topology().feature_version, kFeatureVersion5, "the usage of a directory"));
+        ConfirmRefusal(context_.cluster, CheckFeatureVersion(context_.cluster.topology().feature_version,
+                                                             kFeatureVersion5, "the usage of a directory")));
   }
   Validator& validator = route.link->validator;
   AnswerCache& answers = GetAnswerCache(route);
@@ -260,11 +268,12 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   Mutation& mutation = request.mutation;
   ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
   if (IsAboutTransactions(mutation.operation)) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckTransactionSupport(context_.cluster.topology()));
+    ROWAN_CO_RETURN_IF_ERROR(ConfirmRefusal(context_.cluster, CheckTransactionSupport(context_.cluster.topology())));
   }
   const FeatureVersion feature_version = context_.cluster.topology().feature_version;
   if (std::holds_alternative<SetDirectoryQuota>(mutation.operation)) {
-    ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(feature_version, kFeatureVersion5, "a directory quota"));
+    ROWAN_CO_RETURN_IF_ERROR(
+        ConfirmRefusal(context_.cluster, CheckFeatureVersion(feature_version, kFeatureVersion5, "a directory quota")));
   }
   mutation.is_from_old_host = peer.uses_wire_version_4 && feature_version >= kFeatureVersion5;
   if (request.uploaded_range) {

@@ -85,6 +85,18 @@ TEST_P(TransactionSizeTest, ACommitEndsTheLeasesOnWhatItChanges) {
 // One entry; several; and more inodes than the leader lists.
 INSTANTIATE_TEST_SUITE_P(FileCounts, TransactionSizeTest, testing::Values(1, 600, 4200));
 
+TEST_F(TransactionTest, GatewayWithoutATopologyDoesNotRefuseForTheFeatureVersion) {
+  SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});
+  const TransactionId id = Begin(client).id;
+  GetHost("gateway-0").Kill();
+  GetHost("gateway-0").WipeDisk();
+  SetLinksBlocked("gateway-0", NodeKind::kMeta, true);
+  cluster_->StartNode("gateway-0");
+  cluster_->RunFor(100ms);
+  ASSERT_EQ(client.pool().current_address(), cluster_->GetNode("gateway-0").address);
+  EXPECT_EQ(Commit(client, id).state, TransactionState::kCommitted);
+}
+
 TEST_F(TransactionTest, AnAbortEndsTheLeasesOnItsRootAndFreesItsObjects) {
   SimulatedClient& writer = MountVolume();
   SimulatedClient& reader = MountVolume();
