@@ -41,6 +41,15 @@ Reverts, mirror rounds and merges save inodes in the order of their numbers, not
 `fsck` checks all rows with one linear balance, in constant memory. Every unit test of a shard ends with that check, so the existing models of reverts, clones and
 transactions test the accounts too. A wrong total is deliberately no *defect* of the map: a defect takes a replica out of service.
 
+## The count
+
+A clone begins without rows, because copying its source's would not be O(1), and they describe the source's present, not its snapshot. The first count of a clone
+listed a page, and then loaded each inode again through the layers into the cache. A million files took 55 s at a load average of 117, and another volume's p99 rose from
+4 to 20 ms. Decoding the page instead gave 22 s and 0.4 to 2.8 ms, but at a load average of 60, so the change's own gain is unknown. In `volume_benchmark`, a step of 256
+inodes of a plain volume takes 1.1 ms with its dry run.
+
+Open: nothing recounts a volume whose totals `fsck` finds wrong. Only a bug or lost records can cause that.
+
 ## Hard links
 
 Counting each name, as `du -l` does, needs all parents of a file at each write, and an inode records at most nine. So a file counts at `Inode::parent`,
