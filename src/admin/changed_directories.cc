@@ -21,7 +21,8 @@ Task<Result<bool>> AddAncestors(ViewReader& reader, volume::Inode inode, std::se
     directories.insert(kRootInode);
     co_return true;
   }
-  for (InodeId directory = inode.IsDirectory() ? inode.id() : inode.parent; directories.insert(directory).second;) {
+  for (InodeId directory = inode.IsDirectory() ? inode.id() : inode.parent;
+       directory && directories.insert(directory).second;) {
     ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await reader.RunQuery(ReadDirectoryQuery{directory, 0, 1}));
     directory = page.parent;
   }

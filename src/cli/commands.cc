@@ -11,9 +11,11 @@ Command CreateRootCommand() {
   AddMonitorCommands(root);
   AddVolumeCommands(root);
   AddUnfinishedCommand(root);
+  AddChangesCommand(root);
   AddSnapshotCommands(root);
   AddTransactionCommands(root);
   AddTreeUsageCommands(root);
+  AddTreeJobCommands(root);
   AddBackupCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);

@@ -10,6 +10,7 @@
 #include "rpc/client_throttle.h"
 #include "rpc/schema/audit.h"
 #include "rpc/schema/transaction_support.h"
+#include "rpc/schema/tree_job_support.h"
 
 namespace rowan {
 namespace {
@@ -183,6 +184,9 @@ Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& pee
         ConfirmRefusal(context_.cluster, CheckFeatureVersion(context_.cluster.topology().feature_version,
                                                              kFeatureVersion5, "the usage of a directory")));
   }
+  if (IsAboutTreeJobsOrChanges(request.query.query)) {
+    ROWAN_CO_RETURN_IF_ERROR(ConfirmRefusal(context_.cluster, CheckTreeJobSupport(context_.cluster.topology())));
+  }
   Validator& validator = route.link->validator;
   AnswerCache& answers = GetAnswerCache(route);
   if (route.tree != nullptr) ConfineQuery(request.query.query);
@@ -269,6 +273,9 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
   if (IsAboutTransactions(mutation.operation)) {
     ROWAN_CO_RETURN_IF_ERROR(ConfirmRefusal(context_.cluster, CheckTransactionSupport(context_.cluster.topology())));
+  }
+  if (IsAboutTreeJobsOrChanges(mutation.operation)) {
+    ROWAN_CO_RETURN_IF_ERROR(ConfirmRefusal(context_.cluster, CheckTreeJobSupport(context_.cluster.topology())));
   }
   const FeatureVersion feature_version = context_.cluster.topology().feature_version;
   if (std::holds_alternative<SetDirectoryQuota>(mutation.operation)) {

@@ -79,8 +79,8 @@ bool SetSerialAndValidity(X509& certificate, Duration validity) {
 }
 
 // Self-signed if `issuer` and `issuer_key` are null.
-Result<Credentials> CreateCredentials(std::string_view name, Role role, Duration validity, X509* issuer,
-                                      EVP_PKEY* issuer_key) {
+Result<TlsCredentials> CreateCredentials(std::string_view name, Role role, Duration validity, X509* issuer,
+                                         EVP_PKEY* issuer_key) {
   const Certificate certificate(X509_new());
   if (!AddSubjectField(*certificate, NID_commonName, name)) {
     ERR_clear_error();
@@ -102,7 +102,7 @@ Result<Credentials> CreateCredentials(std::string_view name, Role role, Duration
       PEM_write_bio_X509(certificate_pem.get(), certificate.get()) == 1 &&
       PEM_write_bio_PrivateKey(key_pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1;
   if (!is_created) return TakeOpenSslError(ErrorCode::kIoError, fmt::format("cannot create certificate {:?}", name));
-  return Credentials{GetText(certificate_pem), GetText(key_pem), FormatSerial(*certificate)};
+  return TlsCredentials{GetText(certificate_pem), GetText(key_pem), FormatSerial(*certificate)};
 }
 
 }  // namespace
@@ -143,12 +143,12 @@ Result<Role> ParseRole(std::string_view name) {
   return MakeError(ErrorCode::kInvalidArgument, "role {:?} is not one of {}", name, fmt::join(kRoleNames, ", "));
 }
 
-Result<Credentials> CreateCertificateAuthority(std::string_view cluster_name, Duration validity) {
+Result<TlsCredentials> CreateCertificateAuthority(std::string_view cluster_name, Duration validity) {
   return CreateCredentials(cluster_name, Role::kAdmin, validity, nullptr, nullptr);
 }
 
-Result<Credentials> IssueCertificate(const Credentials& authority, std::string_view name, Role role,
-                                     Duration validity) {
+Result<TlsCredentials> IssueCertificate(const TlsCredentials& authority, std::string_view name, Role role,
+                                        Duration validity) {
   ROWAN_ASSIGN_OR_RETURN(const Certificate issuer, ReadCertificate(authority.certificate_pem));
   const Key issuer_key(PEM_read_bio_PrivateKey(OpenText(authority.private_key_pem).get(), nullptr, nullptr, nullptr));
   if (!issuer_key || X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {

@@ -11,7 +11,7 @@
 
 namespace rowan {
 
-struct Credentials {
+struct TlsCredentials {
   std::string certificate_pem;
   std::string private_key_pem;
   // Upper-case hexadecimal, as in PeerIdentity::certificate_serial.
@@ -29,9 +29,10 @@ Result<Role> ParseRole(std::string_view name);
 
 // Certificates are valid from one day before the call, to tolerate clock skew, until `validity` after it. Names have
 // 1 to 64 characters.
-Result<Credentials> CreateCertificateAuthority(std::string_view cluster_name, Duration validity);
+Result<TlsCredentials> CreateCertificateAuthority(std::string_view cluster_name, Duration validity);
 // Generates a new key. `authority.serial` is not used.
-Result<Credentials> IssueCertificate(const Credentials& authority, std::string_view name, Role role, Duration validity);
+Result<TlsCredentials> IssueCertificate(const TlsCredentials& authority, std::string_view name, Role role,
+                                        Duration validity);
 
 // Does not verify the signature. A CA certificate has Role::kAdmin.
 Result<CertificateInfo> ParseCertificate(std::string_view certificate_pem);

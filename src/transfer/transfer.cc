@@ -109,7 +109,7 @@ Task<Status> ImportImage(VolumeTree& volume, std::string local_path, TreeInode& 
                         "the image has {} bytes, but volume {:?} has {}; use `rowan volume resize`",
                         image.attributes().size, name, device->attributes().size);
   }
-  if (options.is_dry_run) co_return co_await CopyTree(image, nullptr, name, options, progress);
+  if (options.is_dry_run) co_return co_await TransferTree(image, nullptr, name, options, progress);
   co_return co_await RunMarkedImport(client, local_path, {}, "/", OverwriteBlocks(client, image, *device, progress));
 }
 
@@ -130,7 +130,8 @@ Task<Status> CheckTreeOptions(Task<Result<TreeInode::Pointer>> open_source, cons
   co_return MakeError(ErrorCode::kInvalidArgument, "the source is empty, so --delete would remove all of the target");
 }
 
-// CopyTree would replace a directory `name` with the single source file, which is more likely a mistake than intended.
+// TransferTree would replace a directory `name` with the single source file, which is more likely a mistake than
+// intended.
 Task<Status> CheckFileTarget(TreeInode& parent, std::string name) {
   if (!IsDirectory(co_await parent.LookUp(name))) co_return Status();
   co_return MakeError(ErrorCode::kIsDirectory, "the source is a file, but the target has a directory named {:?}", name);
@@ -222,11 +223,11 @@ Task<Status> CopyIntoVolume(PosixRuntime& runtime, VolumeTree& volume, TransferO
   const bool is_dry_run = options.copy.is_dry_run;
   const auto parent = co_await WalkPath(volume, path, is_dry_run ? nullptr : &new_directory);
   if (is_dry_run && parent.code() == ErrorCode::kNotFound) {
-    co_return co_await CopyTree(**source, nullptr, name, options.copy, progress);
+    co_return co_await TransferTree(**source, nullptr, name, options.copy, progress);
   }
   ROWAN_CO_RETURN_IF_ERROR(parent);
   if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
-  Task<Status> copy = CopyTree(**source, parent->get(), name, options.copy, progress);
+  Task<Status> copy = TransferTree(**source, parent->get(), name, options.copy, progress);
   const bool needs_mark = !is_dry_run && !GetBranchTag(volume.root);
   co_return co_await (!needs_mark ? std::move(copy)
                                   : RunMarkedImport(client, options.local_path, options.copy.exclude_patterns,
@@ -295,7 +296,7 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   }
   auto opened_tree = LocalTree::Open(runtime, options.local_path, is_writable);
   if (!is_writable && opened_tree.code() == ErrorCode::kNotFound) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await CopyTree(**source, nullptr, "", options.copy, progress));
+    ROWAN_CO_RETURN_IF_ERROR(co_await TransferTree(**source, nullptr, "", options.copy, progress));
     co_return view.snapshot;
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, std::move(opened_tree));
@@ -311,7 +312,7 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   } else if (target.ok() && !S_ISREG((*target)->attributes().mode)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file or directory", options.local_path);
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await CopyTree(**source, parent, name, options.copy, progress));
+  ROWAN_CO_RETURN_IF_ERROR(co_await TransferTree(**source, parent, name, options.copy, progress));
   if (is_writable) ROWAN_CO_RETURN_IF_ERROR(co_await tree->Sync());
   co_return view.snapshot;
 }

@@ -384,8 +384,8 @@ class TreeCopier {
 
 }  // namespace
 
-Task<Status> CopyTree(TreeInode& source, TreeInode* target_directory, std::string name, CopyOptions options,
-                      CopyProgress& progress) {
+Task<Status> TransferTree(TreeInode& source, TreeInode* target_directory, std::string name, CopyOptions options,
+                          CopyProgress& progress) {
   TreeCopier copier(std::move(options), progress);
   co_await copier.CopyInode(source, {.directory = target_directory, .name = std::move(name)});
   if (!copier.first_error().ok() || progress.failed_entry_count == 0) co_return copier.first_error();

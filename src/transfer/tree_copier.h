@@ -15,8 +15,8 @@ namespace rowan {
 // Makes `name` in `target_directory` a copy of `source`. After the first error that is not
 // passed to `options.report_failure`, it starts no other file. In a dry run, `target_directory` is null if it is
 // absent.
-Task<Status> CopyTree(TreeInode& source, TreeInode* target_directory, std::string name, CopyOptions options,
-                      CopyProgress& progress);
+Task<Status> TransferTree(TreeInode& source, TreeInode* target_directory, std::string name, CopyOptions options,
+                          CopyProgress& progress);
 
 // Writes the data ranges of the regular file `source` to the same offsets of `target`.
 Task<Status> CopyFileData(TreeInode& source, TreeInode& target, CopyProgress& progress);

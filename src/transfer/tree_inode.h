@@ -1,4 +1,4 @@
-// An inode of a file tree on this host or in a volume: what CopyTree reads from one and writes to the other.
+// An inode of a file tree on this host or in a volume: what TransferTree reads from one and writes to the other.
 //
 // No operation follows a symlink. A task must run to completion, because a worker thread may be using its frame.
 #pragma once

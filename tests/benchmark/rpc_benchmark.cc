@@ -45,8 +45,8 @@ Duration GetThreadCpuTime() {
 }
 
 TlsFiles WriteTlsFiles(const std::filesystem::path& directory) {
-  const Credentials authority = *CreateCertificateAuthority("benchmark", 1h);
-  const Credentials node = *IssueCertificate(authority, "node", Role::kServer, 1h);
+  const TlsCredentials authority = *CreateCertificateAuthority("benchmark", 1h);
+  const TlsCredentials node = *IssueCertificate(authority, "node", Role::kServer, 1h);
   const TlsFiles files{directory / "ca.pem", directory / "node.pem", directory / "node.key"};
   std::filesystem::create_directory(directory);
   std::ofstream(files.ca_certificate) << authority.certificate_pem;

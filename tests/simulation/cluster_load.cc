@@ -13,14 +13,14 @@ constexpr Duration kRecoveryTimeout = 3min;
 const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1,
                                           1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 4, 5, 5, 5, 6, 6};
 
-Task<> RemoveTree(SimulatedClient& client, InodeId directory) {
+Task<> RemoveEntries(SimulatedClient& client, InodeId directory) {
   while (true) {
     const Result<DirectoryPage> page = co_await client.reader().RunQuery(ReadDirectoryQuery{directory});
     EXPECT_THAT(page, IsOk());
     if (!page.ok() || page->entries.empty()) co_return;
     for (const DirectoryEntry& entry : page->entries) {
       const bool is_directory = S_ISDIR(entry.attributes.mode);
-      if (is_directory) co_await RemoveTree(client, entry.attributes.inode);
+      if (is_directory) co_await RemoveEntries(client, entry.attributes.inode);
       const Status status =
           (co_await client.volume().Mutate(RemoveEntry{directory, entry.name, is_directory})).status();
       EXPECT_THAT(status, IsOk());
@@ -291,14 +291,14 @@ Task<> ClusterLoad::DeleteSnapshots() {
 }
 
 Task<> ClusterLoad::DeleteEverything() {
-  for (LoadedVolume& volume : volumes_) co_await RemoveTree(*volume.verifier, kRootInode);
+  for (LoadedVolume& volume : volumes_) co_await RemoveEntries(*volume.verifier, kRootInode);
   co_await DeleteSnapshots();
   if (!releases_) co_return;
   EXPECT_THAT(co_await cluster_.CallCatalog(DeleteChannelRequest{.channel = ReleaseWorkload::kChannel}), IsOk());
   for (const VolumeInfo& volume : releases_->volumes()) {
     SimulatedClient client(cluster_, release_verifier_->host());
     if (!context_.CheckStatus(client, "mount", co_await client.OpenVolume(volume.name))) continue;
-    co_await RemoveTree(client, kRootInode);
+    co_await RemoveEntries(client, kRootInode);
     EXPECT_THAT(co_await client.volume().Close(), IsOk());
   }
 }

@@ -85,6 +85,13 @@ class RoundCopier {
         // The saved position must not outlast the data that the page's holes remove.
         ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(SaveMirrorCursor{request.cursor}));
       }
+      // A server of Rowan 0.4 would take it for damage, and continue its inode numbers after that one.
+      if (std::ranges::count(page.changes.entries, kHiddenDirectory, &MirroredEntry::directory) > 0 ||
+          std::ranges::any_of(page.changes.inodes,
+                              [](const auto& inode) { return inode.attributes.inode == kHiddenDirectory; })) {
+        ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(writer_.feature_version(), kFeatureVersion5,
+                                                     "a mirror of a volume during `tree remove` or `tree copy`"));
+      }
       // A server of Rowan 0.4 would skip the mark, and serve the lost ranges as zeros.
       if (std::ranges::any_of(page.changes.inodes, &MirroredInode::lacks_records)) {
         ROWAN_CO_RETURN_IF_ERROR(

@@ -1,13 +1,10 @@
 #include "cli/access/audit_command.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-
 #include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
-#include "cli/common/output.h"
+#include "cli/common/path_records.h"
 #include "cli/common/user_names.h"
 #include "rpc/schema/audit.h"
 
@@ -15,8 +12,9 @@ namespace rowan {
 namespace {
 
 // By AuditAction.
-constexpr std::array<std::string_view, 11> kActionNames = {
-    "remove", "rmdir", "rename", "replace", "exchange", "truncate", "chmod", "chown", "chgrp", "acl", "default-acl"};
+constexpr std::array<std::string_view, 12> kActionNames = {"remove",   "rmdir",    "rename",      "replace",
+                                                           "exchange", "truncate", "chmod",       "chown",
+                                                           "chgrp",    "acl",      "default-acl", "remove-tree"};
 
 struct AuditArguments {
   std::string name;
@@ -29,19 +27,6 @@ struct AuditArguments {
     command.AddParameter("--since DURATION", max_age, "List only the changes of this last period, such as 2h");
   }
 };
-
-// Returns `path` as in ListAuditRecordsRequest.
-Result<std::string> NormalizePath(const std::string& path) {
-  if (path.empty()) return MakeError(ErrorCode::kInvalidArgument, "--path is empty; \"/\" is the whole volume");
-  std::string normalized;
-  for (const absl::string_view part : absl::StrSplit(path, '/', absl::SkipEmpty())) {
-    if (part == "..") return MakeError(ErrorCode::kInvalidArgument, "--path {:?} must not contain \"..\"", path);
-    if (part != ".") normalized.append("/").append(part.data(), part.size());
-  }
-  if (normalized.size() <= kMaxAuditPathBytes) return normalized;
-  return MakeError(ErrorCode::kInvalidArgument, "--path has {} bytes, but the limit is {}", normalized.size(),
-                   kMaxAuditPathBytes);
-}
 
 std::string_view GetActionName(AuditAction action) {
   const auto index = static_cast<size_t>(action);
@@ -64,16 +49,6 @@ std::string FormatChange(const AuditRecord& record) {
   }
   return HasValues(record.action) ? fmt::format("{:?} {} -> {}", record.path, record.old_value, record.new_value)
                                   : fmt::format("{:?}", record.path);
-}
-
-std::string SerializeJson(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
-
-// A JSON string cannot hold bytes that are not UTF-8, so a path that is not ASCII also gets a hexadecimal form.
-void AddPath(Json& object, const std::string& key, const std::string& path) {
-  object[key] = path;
-  if (std::ranges::any_of(path, [](unsigned char byte) { return byte >= 0x80; })) {
-    object[key + "_hex"] = absl::BytesToHexString(path);
-  }
 }
 
 // Prints each page as it arrives, because a trail may have millions of records.

@@ -23,7 +23,7 @@ Result<Authority> LoadAuthority(const ClientConfig& config) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "cannot issue certificates: the configuration has no key \"tls.ca_private_key\"");
   }
-  Credentials authority;
+  TlsCredentials authority;
   ROWAN_ASSIGN_OR_RETURN(authority.certificate_pem, ReadLocalFile(config.tls.ca_certificate, kMaxPemBytes));
   ROWAN_ASSIGN_OR_RETURN(authority.private_key_pem, ReadLocalFile(config.ca_private_key, kMaxPemBytes));
   return Authority{std::move(authority), config.ca_private_key};
@@ -53,7 +53,7 @@ bool HasOtherAuthority(const std::string& directory, const Authority& authority)
 
 Result<std::string> WriteTlsFiles(const Authority& authority, const std::string& directory, const std::string& name,
                                   Role role, Duration validity) {
-  ROWAN_ASSIGN_OR_RETURN(const Credentials issued, IssueCertificate(authority.credentials, name, role, validity));
+  ROWAN_ASSIGN_OR_RETURN(const TlsCredentials issued, IssueCertificate(authority.credentials, name, role, validity));
   const std::string issued_directory = GetIssuedDirectory(authority.private_key_path);
   ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(issued_directory, 0700));
   ROWAN_RETURN_IF_ERROR(

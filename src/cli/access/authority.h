@@ -14,7 +14,7 @@ inline constexpr Duration kDefaultCertificateValidity = 5 * 365 * 24h;
 TlsFiles GetRelativeTlsFiles();
 
 struct Authority {
-  Credentials credentials;
+  TlsCredentials credentials;
   std::string private_key_path;
 };
 

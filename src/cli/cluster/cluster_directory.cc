@@ -96,7 +96,7 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes, const Settin
 
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, PosixRuntime::Create({}));
   const ClusterId cluster_id(runtime->GetRandom() | 1);
-  ROWAN_ASSIGN_OR_RETURN(const Credentials credentials,
+  ROWAN_ASSIGN_OR_RETURN(const TlsCredentials credentials,
                          CreateCertificateAuthority(fmt::format("rowan-{:016x}", cluster_id), kAuthorityValidity));
   const TlsFiles tls = GetRelativeTlsFiles();
   const ClientConfig admin{

@@ -15,7 +15,8 @@ struct TreeCaller {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   std::vector<uint32_t> supplementary_group_ids;
-  bool is_squashed = false;  // The user is root on a host whose root is squashed, and the ids are nobody's.
+  bool is_squashed = false;   // The user is root on a host whose root is squashed, and the ids are nobody's.
+  InodeId mounted_directory;  // Set in a mount, whose users reach nothing outside it.
 };
 
 struct GetUsageCall {
@@ -34,8 +35,58 @@ struct SetQuotaCall {
   uint64_t quota_bytes = 0;  // 0 removes the quota.
 };
 
-using TreeCall = std::variant<GetUsageCall, SetQuotaCall>;
-using TreeReply = std::variant<Empty, DirectoryUsagePage>;
+struct TreeDirectoryId {
+  VolumeId volume;
+  InodeId inode;
+  std::string volume_name;
+};
+
+struct IdentifyCall {
+  static constexpr bool kChangesVolume = false;
+  using Reply = TreeDirectoryId;
+};
+
+// These two begin a tree job (rpc/schema/tree_job.h) that removes or adds `name`. The caller can forge an identity, so
+// the shard checks every permission.
+struct RemoveCall {
+  static constexpr bool kChangesVolume = true;
+  using Reply = TreeJobId;
+
+  std::string name;
+  TreeDirectoryId root;
+};
+
+struct CopySource {
+  TreeDirectoryId base;       // A live directory. With only `volume_name`, it is the root of that volume.
+  std::string snapshot_name;  // Empty for the live volume.
+  std::string path;           // From `base`, in that snapshot.
+};
+
+struct CopyCall {
+  static constexpr bool kChangesVolume = true;
+  using Reply = TreeJobId;
+
+  CopySource source;
+  std::string name;
+};
+
+struct GetJobCall {
+  static constexpr bool kChangesVolume = false;
+  using Reply = TreeJobStatus;
+
+  TreeJobId id;
+};
+
+struct CancelJobCall {
+  static constexpr bool kChangesVolume = true;
+  using Reply = Empty;
+
+  TreeJobId id;
+};
+
+using TreeCall =
+    std::variant<GetUsageCall, SetQuotaCall, IdentifyCall, RemoveCall, CopyCall, GetJobCall, CancelJobCall>;
+using TreeReply = std::variant<Empty, DirectoryUsagePage, TreeDirectoryId, TreeJobId, TreeJobStatus>;
 
 inline bool ChangesVolume(const TreeCall& call) {
   return std::visit([]<typename Call>(const Call&) { return Call::kChangesVolume; }, call);

@@ -17,7 +17,7 @@ Task<Status> FailChange(Status error) { co_return error; }
 
 }  // namespace
 
-Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, ChangeKind kind,
+Task<Status> LiveFileSystem::RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, DataChangeKind kind,
                                        Task<Status> handler) {
   const auto file = FindOpenFile(node);
   co_return co_await watcher_.RunChange(InodeId(node), file->RunChange(thread_id, handle, kind, std::move(handler)));
@@ -28,12 +28,12 @@ Task<Status> LiveFileSystem::RunWrite(fuse_req_t request, fuse_ino_t node, Buffe
   const CallPart part{
       fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}, file.flags};
   Task<Status> handler = Write(request, node, std::move(data), offset, file);
-  if (file.writepage) return RunChange(node, /*thread_id=*/0, file.fh, ChangeKind::kWrite, std::move(handler));
+  if (file.writepage) return RunChange(node, /*thread_id=*/0, file.fh, DataChangeKind::kWrite, std::move(handler));
   if (Status status = CheckPidNamespace(request); !status.ok()) handler = FailChange(std::move(status));
   if (part.range.offset + part.range.length == inspector().FindFileSizeLimit(part.thread_id)) {
     handler = RunWriteAtSizeLimit(FindOpenFile(node), std::move(handler));
   }
-  const ChangeKind kind = (file.flags & O_DSYNC) != 0 ? ChangeKind::kSyncedWrite : ChangeKind::kWrite;
+  const DataChangeKind kind = (file.flags & O_DSYNC) != 0 ? DataChangeKind::kSyncedWrite : DataChangeKind::kWrite;
   const bool may_be_at_end = FindOpenFile(node)->MayContinueAppend(part.range.offset) ||
                              page_cache_.MayBeKernelSize(part.inode, part.range.offset);
   return append_parts_.RunWrite(part, may_be_at_end,
@@ -43,7 +43,7 @@ Task<Status> LiveFileSystem::RunWrite(fuse_req_t request, fuse_ino_t node, Buffe
 
 Task<Status> LiveFileSystem::RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
                                            fuse_file_info file) {
-  return RunChange(node, fuse_req_ctx(request)->pid, file.fh, ChangeKind::kAllocation,
+  return RunChange(node, fuse_req_ctx(request)->pid, file.fh, DataChangeKind::kAllocation,
                    Allocate(request, node, mode, offset, length, file));
 }
 
@@ -57,7 +57,7 @@ Task<Status> LiveFileSystem::RunCopy(fuse_req_t request, fuse_ino_t source, off_
   if (target_offset + length == inspector().FindFileSizeLimit(thread_id)) {
     handler = RunWriteAtSizeLimit(FindOpenFile(target), std::move(handler));
   }
-  return RunChange(target, thread_id, target_file.fh, ChangeKind::kCopy, std::move(handler));
+  return RunChange(target, thread_id, target_file.fh, DataChangeKind::kCopy, std::move(handler));
 }
 
 Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
@@ -70,7 +70,8 @@ Task<Status> LiveFileSystem::RunAttributeChange(fuse_req_t request, fuse_ino_t n
   if (status.code == ErrorCode::kWouldBlock) co_return ReplyError(request, ETXTBSY);  // A sharing violation in SMB.
   ROWAN_CO_RETURN_IF_ERROR(status);
   FindOpenFile(node)->RecordTruncation(file.fh, values.st_size);
-  co_return co_await RunChange(node, fuse_req_ctx(request)->pid, file.fh, ChangeKind::kTruncation, std::move(handler));
+  co_return co_await RunChange(node, fuse_req_ctx(request)->pid, file.fh, DataChangeKind::kTruncation,
+                               std::move(handler));
 }
 
 // To overwrite a file, smbd empties it, and only then refuses the writes that conflict with a lock.

@@ -141,7 +141,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<int>> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
 
   // Changes through a handle: live_change_handlers.cc.
-  Task<Status> RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> handler);
+  Task<Status> RunChange(fuse_ino_t node, pid_t thread_id, uint64_t handle, DataChangeKind kind, Task<Status> handler);
   Task<Status> RunWrite(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
   Task<Status> RunAllocation(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
                              fuse_file_info file);

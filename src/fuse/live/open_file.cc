@@ -28,10 +28,10 @@ bool MaySucceedLater(const Status& status) {
 }
 
 // Whether programs repeat a call that has failed with `error`, or do its work with `write`.
-bool HasFallback(ChangeKind kind, const Status& error) {
+bool HasFallback(DataChangeKind kind, const Status& error) {
   return error.code == ErrorCode::kInterrupted ||
-         (kind == ChangeKind::kAllocation && error.code == ErrorCode::kNotSupported) ||
-         (kind == ChangeKind::kCopy && error.code == ErrorCode::kInvalidArgument);
+         (kind == DataChangeKind::kAllocation && error.code == ErrorCode::kNotSupported) ||
+         (kind == DataChangeKind::kCopy && error.code == ErrorCode::kInvalidArgument);
 }
 
 Task<> ForwardNotifications(WaitQueue& source, bool& is_notified, WaitQueue& target) {
@@ -183,19 +183,20 @@ Task<> OpenFile::BeginChange(pid_t thread_id) {
   if (thread_id == 0 && killed_writers_.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
-Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> change) {
+Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, DataChangeKind kind, Task<Status> change) {
   absl::Cleanup on_failure = [this] {
     MarkUnfinished(/*thread_id=*/0);
     RecordFailure(UnfinishedCause::kWriteFailed);
   };
   // Only `write` reports its end offset.
-  if (thread_id == 0 || kind == ChangeKind::kCopy || kind == ChangeKind::kAllocation) {
+  if (thread_id == 0 || kind == DataChangeKind::kCopy || kind == DataChangeKind::kAllocation) {
     killed_writers_.SetAnnouncedSize(0);
   }
   co_await BeginChange(thread_id);
   is_opening_ = false;
-  const bool has_data = kind != ChangeKind::kAllocation && kind != ChangeKind::kTruncation;
-  killed_writers_.RecordChange(thread_id, handle, /*has_unsynced_data=*/has_data && kind != ChangeKind::kSyncedWrite);
+  const bool has_data = kind != DataChangeKind::kAllocation && kind != DataChangeKind::kTruncation;
+  killed_writers_.RecordChange(thread_id, handle,
+                               /*has_unsynced_data=*/has_data && kind != DataChangeKind::kSyncedWrite);
   const Status status = co_await change;
   if (status.ok() && has_data && (state_.awaits_first_data || provisional_failure_)) {
     state_.awaits_first_data = false;
@@ -203,7 +204,7 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, ChangeKind ki
     RetainState();
   }
   // A program may reserve more space than it needs, and continue without it.
-  const bool is_provisional = kind == ChangeKind::kAllocation && status.code == ErrorCode::kQuotaExceeded;
+  const bool is_provisional = kind == DataChangeKind::kAllocation && status.code == ErrorCode::kQuotaExceeded;
   if (is_provisional) RecordProvisionalFailure(UnfinishedCause::kWriteFailed);
   if (status.ok() || is_provisional || HasFallback(kind, status)) std::move(on_failure).Cancel();
   co_return status;

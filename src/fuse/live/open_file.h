@@ -12,7 +12,7 @@
 
 namespace rowan {
 
-enum class ChangeKind : uint8_t { kWrite, kSyncedWrite, kCopy, kAllocation, kTruncation };
+enum class DataChangeKind : uint8_t { kWrite, kSyncedWrite, kCopy, kAllocation, kTruncation };
 
 class OpenFile {
  public:
@@ -44,7 +44,7 @@ class OpenFile {
   Task<> BeginChange(pid_t thread_id);
   // Calls BeginChange and runs `change`. Its error or cancellation keeps the file unfinished beyond Finish, unless
   // programs answer that error with another call.
-  Task<Status> RunChange(pid_t thread_id, uint64_t handle, ChangeKind kind, Task<Status> change);
+  Task<Status> RunChange(pid_t thread_id, uint64_t handle, DataChangeKind kind, Task<Status> change);
   // For a file that `thread_id` has created unfinished. It includes ExpectDescriptor.
   void RecordCreation(pid_t thread_id);
   // Call it when an open has changed the file. That call can still fail, and then sends no FLUSH.

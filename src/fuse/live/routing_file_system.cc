@@ -110,9 +110,9 @@ void RoutingFileSystem::StartTreeCall(fuse_req_t request, fuse_ino_t node, const
   }
   const bool is_change = ChangesVolume(*call);
   if (SelectOwner(request, node, is_change ? Use::kChange : Use::kRead) == nullptr) return;
-  connection_.StartHandler(
-      request, is_change ? RequestKind::kMutation : RequestKind::kQuery,
-      AnswerTreeCall(request, connection_.inspector(), *volume->attachment.client, InodeId(node), *std::move(call)));
+  connection_.StartHandler(request, is_change ? RequestKind::kMutation : RequestKind::kQuery,
+                           AnswerTreeCall(request, connection_.inspector(), *volume->attachment.client,
+                                          volume->state.mounted_directory, InodeId(node), *std::move(call)));
 }
 
 void RoutingFileSystem::ForwardAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat* values, int mask,

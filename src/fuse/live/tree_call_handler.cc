@@ -2,10 +2,11 @@
 
 namespace rowan {
 
-Task<Status> AnswerTreeCall(fuse_req_t request, CallerInspector& inspector, VolumeClient& client, InodeId directory,
-                            TreeCall call) {
+Task<Status> AnswerTreeCall(fuse_req_t request, CallerInspector& inspector, VolumeClient& client,
+                            InodeId mounted_directory, InodeId directory, TreeCall call) {
   Caller caller(*fuse_req_ctx(request), inspector, client.volume().is_root_squashed);
-  TreeCaller tree_caller{caller.user_id(), caller.group_id(), caller.ListSupplementaryGroups(), caller.is_squashed()};
+  TreeCaller tree_caller{caller.user_id(), caller.group_id(), caller.ListSupplementaryGroups(), caller.is_squashed(),
+                         mounted_directory};
   Result<TreeReply> reply = co_await ExecuteTreeCall(client, std::move(tree_caller), directory, std::move(call));
   const TransactionBuffer buffer =
       EncodeBuffer(reply.ok() ? TreeOutcome{.reply = *std::move(reply)}

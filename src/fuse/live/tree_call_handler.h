@@ -6,7 +6,7 @@
 namespace rowan {
 
 // The handler of a kTreeIoctl on the open `directory`.
-Task<Status> AnswerTreeCall(fuse_req_t request, CallerInspector& inspector, VolumeClient& client, InodeId directory,
-                            TreeCall call);
+Task<Status> AnswerTreeCall(fuse_req_t request, CallerInspector& inspector, VolumeClient& client,
+                            InodeId mounted_directory, InodeId directory, TreeCall call);
 
 }  // namespace rowan

@@ -17,6 +17,7 @@ constexpr size_t kFirstPageRecordCount = 128;
 
 bool IsBackgroundStep(const ShardOperation& operation) {
   return std::holds_alternative<ReclaimRecords>(operation) || std::holds_alternative<AdvanceRevertCommand>(operation) ||
+         std::holds_alternative<AdvanceTreeJobCommand>(operation) ||
          std::holds_alternative<CountDirectoriesCommand>(operation);
 }
 
@@ -68,6 +69,10 @@ class ShardStateMachine final : public StateMachine {
       state_->garbage().TouchReclaimableRecords(reclamation->budget);
     } else if (const auto* revert = std::get_if<AdvanceRevertCommand>(&operation)) {
       state_->backups().TouchRecords(*revert);
+    } else if (const auto* step = std::get_if<AdvanceTreeJobCommand>(&operation)) {
+      state_->tree_jobs().TouchRecords(*step);
+    } else if (const auto* unlinks = std::get_if<UnlinkHiddenInodesCommand>(&operation)) {
+      state_->tree_jobs().PlanNextUnlinks(unlinks->volume, unlinks->budget);
     } else if (const auto* count = std::get_if<CountDirectoriesCommand>(&operation)) {
       state_->garbage().TouchUncountedInodes(count->volume, count->inode_count);
     }

@@ -61,7 +61,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),
       backup_worker(context, shard, *leases, *recalls, *cuts),
-      transaction_worker(context.runtime, shard, *leases, *recalls) {}
+      transaction_worker(context.runtime, shard, *leases, *recalls),
+      tree_job_worker(context.runtime, shard, *leases, *recalls) {}
 
 ShardService::Leadership::~Leadership() {
   cuts->Stop();

@@ -15,6 +15,7 @@
 #include "meta/snapshots/backup_worker.h"
 #include "meta/snapshots/transaction_worker.h"
 #include "meta/snapshots/volume_drains.h"
+#include "meta/trees/tree_job_worker.h"
 #include "rpc/wait_histogram.h"
 
 namespace rowan {
@@ -57,6 +58,7 @@ class ShardService {
     VolumeMover volume_mover;
     BackupWorker backup_worker;
     TransactionWorker transaction_worker;
+    TreeJobWorker tree_job_worker;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };

@@ -106,6 +106,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
                                  ProposeCommit(term, ConvertFields<CommitCommand>(request), arrival_time)));
   if (CheckLeadership(group).ok()) {
     leadership_->transaction_worker.HandleMutations(request.mutations);
+    leadership_->tree_job_worker.HandleMutations(request.mutations);
     leadership_->lock_queues.HandleMutations(request.mutations, response.mutation_results);
     AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request.mutations, response);
     for (size_t index = 0; index < request.mutations.size(); ++index) {

@@ -23,7 +23,9 @@ Task<Status> CutCoordinator::RecallAfterEarlierGrants(VolumeId volume, InodeId i
 
 Status CutCoordinator::AdmitMutation(Mutation& mutation) {
   const auto* pin = std::get_if<CreatePin>(&mutation.operation);
-  if ((pin != nullptr && !pin->snapshot) || std::holds_alternative<BeginTransaction>(mutation.operation)) {
+  const auto* copy = std::get_if<CopyTree>(&mutation.operation);
+  if ((pin != nullptr && !pin->snapshot) || (copy != nullptr && !copy->snapshot) ||
+      std::holds_alternative<BeginTransaction>(mutation.operation)) {
     return AdmitPin(mutation);
   }
   if (!suspended_volumes_.contains(mutation.volume)) return {};

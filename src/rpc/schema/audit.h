@@ -22,6 +22,7 @@ enum class AuditAction : uint8_t {
   kChangeGroup,
   kChangeAccessAcl,
   kChangeDefaultAcl,
+  kRemoveTree,  // Feature version 5.
 };
 
 struct AuditRecord {
@@ -77,7 +78,8 @@ inline bool IsAudited(const Operation& operation) {
   if (const auto* commit = std::get_if<CommitAttributes>(&operation)) return SetsPermissions(commit->change);
   if (const auto* set = std::get_if<SetAttributes>(&operation)) return set->size || SetsPermissions(*set);
   if (const auto* set = std::get_if<SetXattr>(&operation)) return IsAclName(set->name);
-  return std::holds_alternative<RemoveEntry>(operation) || std::holds_alternative<RenameEntry>(operation);
+  return std::holds_alternative<RemoveEntry>(operation) || std::holds_alternative<RenameEntry>(operation) ||
+         std::holds_alternative<RemoveTree>(operation);
 }
 
 // Returns `operation` with `user_id` as its `caller_id`, if it is audited.

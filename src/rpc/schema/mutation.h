@@ -455,11 +455,68 @@ struct SetDirectoryQuota {
   }
 };
 
+// Begins a tree job (tree_job.h) that removes the directory `name`. MutationResult::version is its id. This and the
+// next three need feature version 5.
+struct RemoveTree {
+  using Format = FrozenValueFormat;
+  InodeId directory;
+  std::string name;
+  InodeId root;  // The job fails with kConflict unless the name leads to this inode.
+  Credentials caller;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kEntry, directory, name}}};
+  }
+};
+
+// Begins a tree job that creates `name` as a copy of a directory or file. MutationResult::version is its id.
+struct CopyTree {
+  using Format = FrozenValueFormat;
+  InodeId directory;
+  std::string name;
+  Version snapshot;  // Of the source. The default is a new one.
+  InodeId source_directory;
+  std::vector<std::string> source_path;  // The names that lead from `source_directory` to the source in `snapshot`.
+  Credentials caller;
+  // If set, the caller must be able to search each live directory from this one to `source_directory`.
+  InodeId search_root;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kEntry, directory, name}}};
+  }
+};
+
+// Ends the job with kInterrupted, unless it has ended. `user_id` must be the job's or root's.
+struct CancelTreeJob {
+  using Format = FrozenValueFormat;
+  InodeId directory;  // As in TreeJobStatus.
+  TreeJobId id;
+  uint32_t user_id = 0;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
+// Makes the volume record its changes (change_feed.h) for kChangeFeedLifetime from now.
+struct KeepChangeFeed {
+  using Format = FrozenValueFormat;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport,
                  CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid, UnchargeFile,
-                 BeginTransaction, CommitTransaction, AbortTransaction, KeepTransaction, SetDirectoryQuota>;
+                 BeginTransaction, CommitTransaction, AbortTransaction, KeepTransaction, SetDirectoryQuota, RemoveTree,
+                 CopyTree, CancelTreeJob, KeepChangeFeed>;
 
 inline OperationProperties GetProperties(const Operation& operation) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);

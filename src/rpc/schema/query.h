@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "base/status.h"
+#include "rpc/schema/change_feed.h"
 #include "rpc/schema/directory_usage.h"
 #include "rpc/schema/file_types.h"
 #include "rpc/schema/lease.h"
 #include "rpc/schema/transaction.h"
+#include "rpc/schema/tree_job.h"
 #include "rpc/schema/unfinished.h"
 
 namespace rowan {
@@ -252,10 +254,10 @@ struct WatchInodeQuery {
 using Query =
     std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery, ListXattrsQuery,
                  GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery, ListUnfinishedQuery,
-                 WatchInodeQuery, ListTransactionsQuery, GetDirectoryUsageQuery>;
-using Answer =
-    std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges, FileLock,
-                 VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage, TransactionList, DirectoryUsagePage>;
+                 WatchInodeQuery, ListTransactionsQuery, GetDirectoryUsageQuery, GetTreeJobQuery, ListChangesQuery>;
+using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
+                            FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage, TransactionList,
+                            DirectoryUsagePage, TreeJobStatus, ChangePage>;
 
 inline QueryProperties GetProperties(const Query& query) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, query);

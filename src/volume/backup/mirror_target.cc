@@ -32,7 +32,7 @@ Cached<Inode>& LoadOrCreateInode(const OperationContext& context, InodeId id) {
   const bool was_linked = IsLinked(&inode.value);
   if (!inode.exists()) {
     attributes = {.inode = id, .mode = S_IFREG, .link_count = 1};
-    header.last_inode = std::max(header.last_inode, id);
+    if (id != kHiddenDirectory) header.last_inode = std::max(header.last_inode, id);
     ++header.usage.inode_count;
   } else if (attributes.link_count == 0) {
     if (std::exchange(inode->is_freed, false)) {
@@ -317,7 +317,7 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   volume.header.usage.quota_bytes = step.quota_bytes;
   volume.header.last_inode = std::max(volume.header.last_inode, step.last_inode);
   ReplaceImportMarks(volume, step.unfinished_imports);
-  PublishStagedChanges(volume);
+  PublishStagedChanges(context);
   if (context.feature_version >= kFeatureVersion5) {
     volume.header.transactions.last_mirrored_version = volume.header.version;
   }

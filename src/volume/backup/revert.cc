@@ -206,7 +206,7 @@ Status FinishRevert(const OperationContext& context, const Revert& revert) {
   ReplaceImportMarks(volume, unfinished != nullptr ? unfinished->files : std::vector<UnfinishedFile>());
   volume.map.history().RemoveSnapshotReference(revert.source);
   volume.map.history().RemoveSnapshotReference(revert.target);
-  PublishStagedChanges(volume);
+  PublishStagedChanges(context);
   volume.header.backup.last_revert_version = volume.header.version;
   volume.header.backup.is_demoted = revert.is_demotion;
   if (revert.next_mirror) ReplaceMirror(volume, *revert.next_mirror);

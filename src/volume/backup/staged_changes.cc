@@ -1,21 +1,28 @@
 #include "volume/backup/staged_changes.h"
 
 #include "volume/map/reclamation.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/directory_accounts.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
+#include "volume/tree/hidden_trees.h"
+#include "volume/tree/tree_jobs.h"
 
 namespace rowan::volume {
 
 void BeginStaging(const OperationContext& context) {
+  FailTreeJobs(context.volume, MakeError(ErrorCode::kConflict, "the volume has been reverted or demoted"));
   context.volume.header.backup.visible_snapshot = SnapshotLiveRecords(context);
 }
 
-void PublishStagedChanges(LiveVolume& volume) {
+void PublishStagedChanges(const OperationContext& context) {
+  LiveVolume& volume = context.volume;
   volume.map.history().RemoveSnapshotReference(std::exchange(volume.header.backup.visible_snapshot, Version()));
   ++volume.header.version;
   ResolveDirectoryCycles(volume);
+  ReloadHiddenDirectory(volume);
+  RecordGap(context, volume.header.backup.revert ? "the volume has been reverted" : "a mirror round has been applied");
 }
 
 Status CheckNotStaging(const VolumeHeader& header) {

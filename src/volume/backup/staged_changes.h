@@ -10,7 +10,7 @@ namespace rowan::volume {
 
 void BeginStaging(const OperationContext& context);
 // The leader must have revoked all read leases, and the volume must not be held.
-void PublishStagedChanges(LiveVolume& volume);
+void PublishStagedChanges(const OperationContext& context);
 
 // kReadOnly for a mirror, and kVolumeHeld while a revert is staging.
 Status CheckNotStaging(const VolumeHeader& header);

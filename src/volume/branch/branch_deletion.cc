@@ -1,6 +1,7 @@
 #include "volume/branch/branch_deletion.h"
 
 #include "volume/branch/commit.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/lock_records.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/operations/write_leases.h"
@@ -66,6 +67,7 @@ BranchTag FindEndedBranch(const VolumeHeader& header) {
 
 void DeleteBranchRecords(LiveVolume& volume, BranchTag tag) {
   Branch& branch = volume.header.map.branches.branches.at(tag);
+  if (!MoveBranchEvents(volume, TransactionId(branch.base.value()), kRecordsPerCommitStep)) return;
   size_t work_count = 0;
   const std::vector<RecordKey> keys =
       volume.map.ListStoredBranchKeys(branch, branch.deletion_cursor, kEndRecordKey, kRecordsPerCommitStep);

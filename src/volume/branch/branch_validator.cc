@@ -11,6 +11,7 @@
 #include "volume/operations/link_names.h"
 #include "volume/operations/lock_records.h"
 #include "volume/operations/sessions.h"
+#include "volume/tree/hidden_trees.h"
 
 namespace rowan::volume {
 namespace {
@@ -163,7 +164,9 @@ void BranchValidator::CheckLocation(InodeId directory, bool changes_entries) {
   for (InodeId id = RemoveBranchTag(directory);; ++work_count_) {
     const InodeChange change(volume_.map, branch_, AddBranchTag(commit_.tag, id));
     const bool is_created = change.own.exists() && change.base == nullptr;
-    if (!is_created && !IsLinked(&change.LoadLive().value)) return report(CommitProblemKind::kRemoved);
+    if (!is_created && (!IsLinked(&change.LoadLive().value) || FindHiddenRoot(volume_, id))) {
+      return report(CommitProblemKind::kRemoved);
+    }
     CheckAccess(id, changes_entries && descendants.empty());
     if (id == branch_.root) {
       for (; id != kRootInode && id; ++work_count_) {

@@ -6,6 +6,7 @@
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/shard/live_shard.h"
+#include "volume/tree/hidden_trees.h"
 
 namespace rowan::volume {
 namespace {
@@ -97,6 +98,7 @@ Status CreateClone(LiveShard& shard, const OperationContext& context, const Crea
   clone.header.usage = usage.value;
   clone.map.Save(usage);
   InheritMarks(source, base, clone);
+  ReloadHiddenDirectory(clone);
   return {};
 }
 

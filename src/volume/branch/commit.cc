@@ -7,8 +7,10 @@
 #include "volume/branch/commit_log.h"
 #include "volume/branch/transactions.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/directory_accounts.h"
 #include "volume/operations/snapshots.h"
+#include "volume/tree/tree_jobs.h"
 
 namespace rowan::volume {
 namespace {
@@ -123,6 +125,7 @@ Status AdvanceCommit(const OperationContext& context, const AdvanceCommitCommand
     return {};
   }
   if (!table.commit) {
+    ROWAN_RETURN_IF_ERROR(CheckTreeJobsAllowCommit(volume, header.map.branches.branches.at(tag).root));
     // Chunks conflict only through their inodes.
     table.commit = {.tag = tag, .cursor = {RecordKind::kEntry}};
     header.map.branches.claiming_branch = tag;
@@ -149,7 +152,9 @@ Status AdvanceCommit(const OperationContext& context, const AdvanceCommitCommand
   const size_t budget = header.map.branches.merge_snapshot ? kRecordsPerCommitStep : SIZE_MAX;
   if (commit.phase == CommitPhase::kMerging && !Merge(context, commit, budget)) return {};
   commit.phase = CommitPhase::kPublishing;
-  if (command.may_publish) Publish(volume, commit);
+  if (!command.may_publish) return {};
+  Publish(volume, commit);
+  ReserveBranchEvents(context, tag);
   return {};
 }
 

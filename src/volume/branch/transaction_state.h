@@ -19,6 +19,8 @@ struct OpenTransaction {
   WallTime change_time{};
   Version request_version;  // Of its CommitTransaction, while it is kCommitting. Commits run in this order.
   uint64_t audit_record_count = 0;
+  uint64_t change_event_count = 0;
+  uint64_t change_event_bytes = 0;
 };
 
 // The one commit of a volume that is in progress.

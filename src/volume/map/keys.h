@@ -36,7 +36,9 @@ enum class VolumeTable : char {
   kCommittedInodes = 'C',      // Version.
   kDirectoryAccounts = 'D',    // Directory.
   kSubdirectories = 'E',       // DirectoryAccount::parent, directory.
+  kChangeEvents = 'F',         // Event index.
   kReplacedInherited = 'I',    // RecordKey. Only in a clone.
+  kTreeJobRows = 'J',          // Job, TreeJobRow, ...
   kTransactionOutcomes = 'O',  // Index modulo kMaxTransactionOutcomes.
   kOverrides = 'P',            // Composite snapshot, RecordKey.
   kTransactions = 'T',         // Transaction id.

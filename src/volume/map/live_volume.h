@@ -39,7 +39,7 @@ struct VolumeHeader {
   Usage usage;
   MapState map;
   uint64_t fragmented_chunk_count = 0;
-  bool has_shared_extents = false;  // Whether a CopyRange has ever succeeded.
+  bool has_shared_extents = false;  // Whether a CopyRange or CopyTree has ever shared an extent.
   InodeId last_inode = kRootInode;
 
   uint64_t session_count = 0;

@@ -6,6 +6,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "rpc/schema/tree_job.h"
 #include "volume/map/map_records.h"
 
 namespace rowan::volume {
@@ -37,7 +38,7 @@ inline void VisitTerms(InodeId id, const Xattrs& /*xattrs*/, TermVisitor visit) 
 }
 
 inline void VisitTerms(InodeId id, const Inode& inode, TermVisitor visit) {
-  uint64_t name_count = id == kRootInode ? 0 : inode.attributes.link_count;
+  uint64_t name_count = id == kRootInode || id == kHiddenDirectory ? 0 : inode.attributes.link_count;
   if (inode.IsDirectory()) name_count = std::min<uint64_t>(name_count, 1);
   visit(id, -(ComputeTerm(RecordKind::kChunk, id, inode.mapped_bytes) +
               ComputeTerm(RecordKind::kEntry, id, inode.entry_count) + ComputeTerm(RecordKind::kInode, id, name_count) +

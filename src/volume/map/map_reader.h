@@ -57,6 +57,8 @@ class MapReader {
   static Result<Answer> AnswerTyped(const GetDirectoryUsageQuery&) {
     return MakeError(ErrorCode::kNotSupported, "the directories of a snapshot have no totals; use `du`, or a clone");
   }
+  static Result<Answer> AnswerTyped(const GetTreeJobQuery&) { return MakeError(ErrorCode::kNotFound); }
+  static Result<Answer> AnswerTyped(const ListChangesQuery&) { return MakeError(ErrorCode::kNotFound); }
   Result<Answer> AnswerTyped(const WatchInodeQuery& query) { return AnswerTyped(GetAttributesQuery{query.inode}); }
 
   VolumeMap& map_;

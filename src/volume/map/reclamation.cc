@@ -190,11 +190,17 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
 bool HasReclaimableRecords(LiveVolume& volume) {
   return HasReclaimableLiveRecords(volume.header) || volume.header.quotas.IsCounting() ||
          volume.map.history().HasSweeps() || volume.header.audit.HasDroppedRecords() ||
-         FindDeletedComposite(volume.header) || volume.header.map.flattening_cursor;
+         volume.header.map.change_feed.events.HasDroppedRecords() || FindDeletedComposite(volume.header) ||
+         volume.header.map.flattening_cursor;
 }
 
 size_t ReclaimBatch(LiveVolume& volume, FeatureVersion feature_version, size_t budget) {
-  if (volume.header.audit.HasDroppedRecords()) return DeleteDroppedAuditRecords(volume);
+  if (AuditState& audit = volume.header.audit; audit.HasDroppedRecords()) {
+    return DeleteDroppedAuditRecords(volume, audit, VolumeTable::kAuditRecords);
+  }
+  if (AuditState& events = volume.header.map.change_feed.events; events.HasDroppedRecords()) {
+    return DeleteDroppedAuditRecords(volume, events, VolumeTable::kChangeEvents);
+  }
   if (!HasReclaimableLiveRecords(volume.header)) {
     if (volume.header.quotas.IsCounting()) return CountNextInodes(volume);
     if (volume.map.history().HasSweeps()) return volume.map.SweepHistory();

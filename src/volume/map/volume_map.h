@@ -8,6 +8,8 @@
 #include "volume/map/chunk_history.h"
 #include "volume/map/map_records.h"
 #include "volume/map/object_table.h"
+#include "volume/operations/change_feed_state.h"
+#include "volume/tree/tree_job_state.h"
 
 namespace rowan::volume {
 
@@ -21,6 +23,9 @@ struct MapState {
   // These two are as in volume/branch/clones.h. Feature version 5.
   std::map<VolumeId, Version> clone_bases;  // Each clone holds a reference to its base.
   std::optional<RecordKey> flattening_cursor;
+  // A replica has neither. Feature version 5.
+  TreeJobTable tree_jobs;
+  ChangeFeedState change_feed;
 };
 
 class VolumeMap {

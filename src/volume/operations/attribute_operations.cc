@@ -3,6 +3,7 @@
 
 #include "volume/map/extent_editor.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/operations.h"
 #include "volume/operations/posix_acl.h"
 #include "volume/operations/unfinished_files.h"
@@ -209,7 +210,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetAttribu
                                      ? context.time
                                      : operation.modification_time.value_or(attributes.modification_time);
   AuditAttributeChanges(context, operation, previous, inode->value);
-  if (operation.closes_file) FinishFile(context, inode->value);
+  if (operation.closes_file && FinishFile(context, inode->value)) RecordClose(context, inode->value);
   context.SaveChanged(*inode);
   return MakeResult(*inode);
 }

@@ -25,22 +25,20 @@ uint64_t GetChargedBytes(const AuditRecord& record) {
          record.target_path.size();
 }
 
-bool IsAtOrBelow(std::string_view path, std::string_view ancestor) {
-  return path.starts_with(ancestor) && (path.size() == ancestor.size() || path[ancestor.size()] == '/');
-}
-
 // Also true if the known start of `recorded_path` is too short to tell.
 bool MayBeAtOrBelow(std::string_view recorded_path, std::string_view ancestor) {
-  if (!recorded_path.starts_with('/') || IsAtOrBelow(recorded_path, ancestor)) return true;
+  if (!recorded_path.starts_with('/') || IsPathAtOrBelow(recorded_path, ancestor)) return true;
   const size_t gap_offset = recorded_path.find(kPathGap);
-  return gap_offset != recorded_path.npos && IsAtOrBelow(ancestor, recorded_path.substr(0, gap_offset));
+  return gap_offset != recorded_path.npos && IsPathAtOrBelow(ancestor, recorded_path.substr(0, gap_offset));
 }
 
 // `path` is as in ListAuditRecordsRequest.
 bool AffectsPath(const AuditRecord& record, std::string_view path) {
   if (path.empty() || MayBeAtOrBelow(record.path, path)) return true;
-  return !record.target_path.empty() && (MayBeAtOrBelow(record.target_path, path) || IsAtOrBelow(path, record.path) ||
-                                         IsAtOrBelow(path, record.target_path));
+  if (record.action == AuditAction::kRemoveTree) return IsPathAtOrBelow(path, record.path);
+  return !record.target_path.empty() &&
+         (MayBeAtOrBelow(record.target_path, path) || IsPathAtOrBelow(path, record.path) ||
+          IsPathAtOrBelow(path, record.target_path));
 }
 
 // Returns the index below which every record is dropped or older than `min_time`.
@@ -62,21 +60,31 @@ std::string AbbreviatePath(std::string path) {
 
 void StoreAuditRecord(const OperationContext& context, AuditRecord record) {
   LiveVolume& volume = context.volume;
-  AuditState& audit = volume.header.audit;
   record.time = context.time;
-  if (audit.segments.empty() || audit.segments.back().byte_count >= kSegmentBytes ||
-      audit.segments.back().start_time + kSegmentDuration <= context.time) {
-    audit.segments.push_back({.end_index = audit.GetEndIndex(), .start_time = context.time});
-  }
-  AuditSegment& segment = audit.segments.back();
-  volume.store().Put(MakeRecordKey(volume, segment.end_index++), EncodeToString(record));
-  segment.max_time = std::max(segment.max_time, context.time);
-  segment.byte_count += GetChargedBytes(record);
-  audit.byte_count += GetChargedBytes(record);
-  DropAuditRecords(audit, context.time);
+  const uint64_t index = ReserveAuditIndexes(volume.header.audit, context.time, /*count=*/1, GetChargedBytes(record));
+  volume.store().Put(MakeRecordKey(volume, index), EncodeToString(record));
 }
 
 }  // namespace
+
+bool IsPathAtOrBelow(std::string_view path, std::string_view ancestor) {
+  return path.starts_with(ancestor) && (path.size() == ancestor.size() || path[ancestor.size()] == '/');
+}
+
+uint64_t ReserveAuditIndexes(AuditState& audit, WallTime time, uint64_t count, uint64_t byte_count) {
+  const uint64_t first_index = audit.GetEndIndex();
+  if (audit.segments.empty() || audit.segments.back().byte_count >= kSegmentBytes ||
+      audit.segments.back().start_time + kSegmentDuration <= time) {
+    audit.segments.push_back({.end_index = first_index, .start_time = time});
+  }
+  AuditSegment& segment = audit.segments.back();
+  segment.end_index += count;
+  segment.max_time = std::max(segment.max_time, time);
+  segment.byte_count += byte_count;
+  audit.byte_count += byte_count;
+  DropAuditRecords(audit, time);
+  return first_index;
+}
 
 std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name,
                            FeatureVersion feature_version) {
@@ -101,7 +109,7 @@ std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_vi
 void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
   LiveVolume& volume = context.volume;
   record.client_name = context.client_name;
-  record.host_name = LoadSession(volume, context.session)->host_name;
+  if (context.session) record.host_name = LoadSession(volume, context.session)->host_name;
   if (!context.branch) return StoreAuditRecord(context, std::move(record));
   OpenTransaction& transaction = volume.header.transactions.open_transactions.at(context.branch);
   volume.store().Put(volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction.id, transaction.audit_record_count++),
@@ -136,11 +144,10 @@ void DropAuditRecords(AuditState& audit, WallTime time) {
   }
 }
 
-size_t DeleteDroppedAuditRecords(LiveVolume& volume) {
-  AuditState& audit = volume.header.audit;
+size_t DeleteDroppedAuditRecords(LiveVolume& volume, AuditState& audit, VolumeTable table) {
   size_t record_count = 0;
   for (; record_count < kReclamationBudget && audit.HasDroppedRecords(); ++record_count) {
-    volume.store().Delete(MakeRecordKey(volume, audit.first_stored_index++));
+    volume.store().Delete(volume.MakeKey(table, audit.first_stored_index++));
   }
   return record_count;
 }

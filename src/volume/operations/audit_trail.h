@@ -17,7 +17,7 @@ inline bool IsAuditing(const OperationContext& context) {
 // Returns the path of the entry `name` of `directory`, as in AuditRecord::path.
 std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name,
                            FeatureVersion feature_version = kLatestFeatureVersion);
-// Sets the time, the client and the host of `record`, and appends it. Drops the oldest records beyond the limits.
+// Sets the time and the client of `record`, and the host if `context` has a session, and appends it.
 void AppendAuditRecord(const OperationContext& context, AuditRecord record);
 
 // A record of an operation on a branch waits there. This appends it when the transaction commits, with that time.
@@ -25,10 +25,14 @@ void MoveBranchAuditRecord(const OperationContext& context, TransactionId transa
 // Appends a record under a current name of `inode`, if IsAuditing and `inode` has a link.
 void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record);
 
+// The change feed shares these four.
+bool IsPathAtOrBelow(std::string_view path, std::string_view ancestor);
+// Returns the first of `count` new indexes, whose records the caller stores. Drops the oldest beyond the limits.
+uint64_t ReserveAuditIndexes(AuditState& audit, WallTime time, uint64_t count, uint64_t byte_count);
 // Drops the records that are beyond the limits at `time`.
 void DropAuditRecords(AuditState& audit, WallTime time);
-// Deletes a bounded number of dropped records from the store, and returns that number.
-size_t DeleteDroppedAuditRecords(LiveVolume& volume);
+// Deletes a bounded number of dropped records from `table`, and returns that number.
+size_t DeleteDroppedAuditRecords(LiveVolume& volume, AuditState& audit, VolumeTable table);
 
 // Examines up to `max_count` records.
 AuditPage ListAuditRecords(LiveVolume& volume, const ListAuditRecordsRequest& request, size_t max_count);

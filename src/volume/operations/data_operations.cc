@@ -4,6 +4,7 @@
 #include "rpc/schema/extents_checksum.h"
 #include "volume/map/extent_editor.h"
 #include "volume/map/incomplete_inodes.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/operations.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/unfinished_files.h"
@@ -97,7 +98,9 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
     context.SaveChanged(*file);
     result->attributes = file->value.attributes;
   }
-  if (result.ok() && operation.closes_file && FinishFile(context, file->value)) context.volume.SaveInode(*file);
+  const bool is_closed = result.ok() && operation.closes_file && FinishFile(context, file->value);
+  if (is_closed) context.volume.SaveInode(*file);
+  if (is_closed || (result.ok() && operation.final_times)) RecordClose(context, file->value);
   return result;
 }
 

@@ -11,6 +11,7 @@
 #include "volume/operations/squash_policy.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/operations/write_leases.h"
+#include "volume/tree/tree_jobs.h"
 
 namespace rowan::volume {
 namespace {
@@ -36,7 +37,8 @@ bool LeavesRecordsUnchanged(const VolumeHeader& header, const Mutation& mutation
   return std::holds_alternative<CloseSession>(operation) || std::holds_alternative<CreatePin>(operation) ||
          std::holds_alternative<DeletePin>(operation) || std::holds_alternative<SetLock>(operation) ||
          std::holds_alternative<ReturnLockDelegation>(operation) ||
-         std::holds_alternative<AbortTransaction>(operation) || std::holds_alternative<KeepTransaction>(operation);
+         std::holds_alternative<AbortTransaction>(operation) || std::holds_alternative<KeepTransaction>(operation) ||
+         std::holds_alternative<KeepChangeFeed>(operation);
 }
 
 // Returns the round whose data `operation` brings, or null.
@@ -69,6 +71,7 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
 OperationResult ExecuteWithPrivilege(OperationContext context, const Mutation& mutation) {
   if (FindRoundOfWrite(context, mutation.operation) == nullptr) {
     ROWAN_ASSIGN_OR_RETURN(context.branch, AdmitOperation(context, mutation.operation));
+    ROWAN_RETURN_IF_ERROR(CheckTreeJobsAllow(context.volume, mutation.operation));
   }
   if (mutation.privilege == Privilege::kUnrestricted) return ExecuteOperation(context, mutation.operation);
   ROWAN_ASSIGN_OR_RETURN(const Operation operation, SquashOperation(context, mutation.privilege, mutation.operation));

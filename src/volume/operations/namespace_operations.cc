@@ -1,55 +1,18 @@
 // Operations that change directory entries.
 #include "volume/map/reclamation.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/link_names.h"
-#include "volume/operations/operations.h"
+#include "volume/operations/links.h"
 #include "volume/operations/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
 
 constexpr uint32_t kMaxLinkCount = 0x7fffffff;
-constexpr uint64_t kDirectorySize = 4096;
-
-// A name in a directory, whether or not it exists.
-struct Link {
-  std::string_view name;
-  Cached<Inode>* directory = nullptr;
-  Cached<Entry>* entry = nullptr;
-  Cached<Inode>* target = nullptr;                                          // Null if the name is absent.
-  Version directory_version = directory->value.attributes.content_version;  // Before the operation.
-
-  bool IsDirectory() const { return target != nullptr && target->value.IsDirectory(); }
-};
-
-Result<Link> ResolveLink(LiveVolume& volume, InodeId directory_id, std::string_view name) {
-  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * directory, volume.LoadInode(directory_id));
-  ROWAN_RETURN_IF_ERROR(ValidateDirectory(directory->value));
-  ROWAN_RETURN_IF_ERROR(ValidateName(name));
-  if (directory->value.attributes.link_count == 0) {
-    return MakeError(ErrorCode::kNotFound, "directory inode {} has been removed", directory_id);
-  }
-  Cached<Entry>& entry = volume.map.Load<Entry>(directory_id, ComputeCookie(directory_id, name));
-  if (!entry.exists() || entry->name != name) return Link{name, directory, &entry};
-  Cached<Inode>& target = volume.map.Load<Inode>(entry->inode);
-  if (!target.exists()) return ReportMissingRecord(volume.store(), "inode", entry->inode.value());
-  return Link{name, directory, &entry, &target};
-}
 
 MutationResult MakeLinkResult(const Cached<Inode>& inode, const Link& link) {
   return {.attributes = inode->attributes, .previous_directory_version = link.directory_version};
-}
-
-Status CheckExists(const Link& link) {
-  if (link.target != nullptr) return {};
-  return MakeError(ErrorCode::kNotFound, "{:?} does not exist", link.name);
-}
-
-Status CheckCreatable(const Link& link) {
-  if (link.target != nullptr) return MakeError(ErrorCode::kAlreadyExists, "{:?} already exists", link.name);
-  if (!link.entry->exists()) return {};
-  return MakeError(ErrorCode::kNoSpace, "{:?} has the same 63-bit hash as {:?} in the same directory", link.name,
-                   link.entry->value.name);
 }
 
 Status CheckLinkCapacity(const Inode& inode) {
@@ -80,43 +43,6 @@ bool ContainsDirectory(LiveVolume& volume, const Link& link, InodeId directory) 
   return false;
 }
 
-// Points `link` at `target`, or removes it if `target` is null. Link counts change only for "..".
-void SetLinkTarget(const OperationContext& context, const Link& link, Cached<Inode>* target) {
-  Inode& directory = link.directory->value;
-  directory.entry_count -= link.target != nullptr;
-  directory.attributes.link_count -= link.IsDirectory();
-  std::optional<std::string> old_entry = context.volume.map.CopyIfCovered(*link.entry);
-  if (target == nullptr) {
-    context.volume.map.Delete(*link.entry, std::move(old_entry));
-  } else {
-    ++directory.entry_count;
-    directory.attributes.link_count += target->value.IsDirectory();
-    link.entry->value = {std::string(link.name), target->value.id()};
-    context.volume.map.Save(*link.entry, std::move(old_entry));
-    KeepEarlierLink(context, target->value);
-    target->value.parent = directory.id();
-    target->value.name = link.name;
-    context.SaveChanged(*target);
-  }
-  context.SaveModified(*link.directory);
-}
-
-void DropLink(const OperationContext& context, Cached<Inode>& inode) {
-  std::optional<std::string> old_inode = context.volume.map.CopyIfCovered(inode);
-  uint32_t& link_count = inode->attributes.link_count;
-  link_count = inode->IsDirectory() ? 0 : link_count - 1;
-  if (link_count > 0 && context.feature_version >= kFeatureVersion5) UseRemainingLink(context.volume, inode.value);
-  if (link_count == 0) {
-    ClearAllMarks(context.volume, inode.value);
-    AddUnlinkedInode(context.volume, inode->id());
-    // The data stays until every session has reported (I14), which a silent host delays by a minute.
-    if (context.feature_version >= kFeatureVersion2) {
-      context.volume.SetUnchargedBytes(inode.value, inode->attributes.allocated_bytes);
-    }
-  }
-  context.SaveChanged(inode, std::move(old_inode));
-}
-
 Status ValidateCreation(const CreateInode& operation) {
   const uint32_t mode = operation.mode;
   const bool is_known_type = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISCHR(mode) || S_ISBLK(mode) ||
@@ -133,21 +59,6 @@ Status ValidateCreation(const CreateInode& operation) {
     return MakeError(ErrorCode::kInvalidArgument, "symlink target {:?} is invalid for mode {:#o}", target, mode);
   }
   return {};
-}
-
-Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint32_t mode, uint32_t user_id,
-                               uint32_t group_id) {
-  if (!GetBranchTag(id)) ++context.volume.header.usage.inode_count;
-  Cached<Inode>& inode = context.volume.map.LoadAbsent<Inode>(id);
-  inode->attributes = {.inode = id,
-                       .mode = mode,
-                       .link_count = S_ISDIR(mode) ? 2u : 1u,
-                       .user_id = user_id,
-                       .group_id = group_id,
-                       .size = S_ISDIR(mode) ? kDirectorySize : 0,
-                       .access_time = context.time,
-                       .modification_time = context.time};
-  return inode;
 }
 
 Cached<Inode>& InitializeChild(const OperationContext& context, const Inode& parent, const CreateInode& operation) {
@@ -238,6 +149,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateInod
 
   Cached<Inode>& inode = InitializeChild(context, parent, operation);
   if (operation.is_open_for_writing && S_ISREG(operation.mode)) MarkUnfinished(context, inode.value);
+  RecordLinkEvent(context, ChangeKind::kCreate, inode.value, link);
   SetLinkTarget(context, link, &inode);
   return MakeLinkResult(inode, link);
 }
@@ -258,6 +170,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateLink
     RemoveUnlinkedInode(context.volume, version);
     if (operation.is_being_written) MarkUnfinished(context, inode.value);
   }
+  RecordLinkEvent(context, ChangeKind::kCreate, inode.value, link);
   SetLinkTarget(context, link, &inode);
   return MakeLinkResult(inode, link);
 }
@@ -268,6 +181,7 @@ OperationResult ApplyOperation(const OperationContext& context, const RemoveEntr
   ROWAN_RETURN_IF_ERROR(CheckRemovable(link, operation.is_directory));
   AuditLinkChange(context, operation.is_directory ? AuditAction::kRemoveDirectory : AuditAction::kRemove,
                   operation.caller_id, link);
+  RecordLinkEvent(context, ChangeKind::kRemove, link.target->value, link);
   SetLinkTarget(context, link, nullptr);
   DropLink(context, *link.target);
   RecordLastLink(context, *link.target, operation.directory, link.name);
@@ -287,6 +201,8 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
                              : target.target != nullptr ? AuditAction::kReplace
                                                         : AuditAction::kRename;
   AuditLinkChange(context, action, operation.caller_id, source, &target);
+  RecordLinkEvent(context, is_exchange ? ChangeKind::kExchange : ChangeKind::kRename, source.target->value, source,
+                  &target);
   SetLinkTarget(context, source, is_exchange ? target.target : nullptr);
   SetLinkTarget(context, target, source.target);
   if (!is_exchange && target.target != nullptr) {

@@ -96,6 +96,14 @@ OperationResult ApplyOperation(const OperationContext& context, const CommitTran
 OperationResult ApplyOperation(const OperationContext& context, const AbortTransaction& operation);
 OperationResult ApplyOperation(const OperationContext& context, const KeepTransaction& operation);
 
+// volume/tree/tree_jobs.cc
+OperationResult ApplyOperation(const OperationContext& context, const RemoveTree& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CopyTree& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CancelTreeJob& operation);
+
+// change_feed.cc
+OperationResult ApplyOperation(const OperationContext& context, const KeepChangeFeed& operation);
+
 // sessions.cc
 OperationResult ApplyOperation(const OperationContext& context, const OpenSession& operation);
 OperationResult ApplyOperation(const OperationContext& context, const CloseSession& operation);

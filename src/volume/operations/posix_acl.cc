@@ -69,14 +69,14 @@ void PosixAcl::SetPermissions(uint32_t mode) {
   }
 }
 
-bool PosixAcl::GrantsAccessToNobody(const Attributes& inode, uint32_t bits) const {
+bool PosixAcl::GrantsAccess(const Attributes& inode, const Credentials& caller, uint32_t bits) const {
   const bool is_within_mask = (inode.mode >> 3 & bits) == bits;
   bool matches_group = false;
   for (const AclEntry& entry : entries_) {
     const bool is_granted = (entry.permissions & bits) == bits;
-    if (entry.tag == ACL_USER && entry.id == kNobodyId) return is_granted && is_within_mask;
-    if ((entry.tag == ACL_GROUP_OBJ && inode.group_id == kNobodyId) ||
-        (entry.tag == ACL_GROUP && entry.id == kNobodyId)) {
+    if (entry.tag == ACL_USER && entry.id == caller.user_id) return is_granted && is_within_mask;
+    if ((entry.tag == ACL_GROUP_OBJ && caller.IsInGroup(inode.group_id)) ||
+        (entry.tag == ACL_GROUP && caller.IsInGroup(entry.id))) {
       if (is_granted) return is_within_mask;
       matches_group = true;
     }

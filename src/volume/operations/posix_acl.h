@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "rpc/schema/root_squash.h"
+#include "rpc/schema/tree_job.h"
 
 namespace rowan::volume {
 
@@ -23,8 +24,8 @@ class PosixAcl {
   // The nine permission bits of the mode, whose group class is the mask entry if there is one.
   uint32_t GetPermissions() const;
   void SetPermissions(uint32_t mode);
-  // Whether nobody, whose only group is kNobodyId, has all of `bits` on `inode`, which has another owner.
-  bool GrantsAccessToNobody(const Attributes& inode, uint32_t bits) const;
+  // Whether `caller` has all of `bits` on `inode`, which has another owner.
+  bool GrantsAccess(const Attributes& inode, const Credentials& caller, uint32_t bits) const;
 
  private:
   struct AclEntry {

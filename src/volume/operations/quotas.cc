@@ -352,6 +352,10 @@ Status CheckChargeTransfer(const OperationContext& context, const Operation& ope
   return {};
 }
 
+Status AdmitNewData(const OperationContext& context, uint32_t user_id, uint64_t byte_count) {
+  return HasQuotas(context.volume) ? CheckGrowth(context, {byte_count, user_id, byte_count}) : Status();
+}
+
 void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file) {
   if (IsLinked(&file.value) || file->GetChargedBytes() == 0 || context.feature_version < kFeatureVersion3) return;
   context.volume.SetUnchargedBytes(file.value, file->attributes.allocated_bytes);

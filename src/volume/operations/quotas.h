@@ -28,6 +28,8 @@ Status CheckAllocation(const OperationContext& context, const Inode& file, const
 Status CheckChargeTransfer(const OperationContext& context, const Operation& operation);
 // Admits `byte_count` more in `directory`, of data that the volume and its owners are already charged for.
 Status CheckDirectoryRoom(const OperationContext& context, InodeId directory, uint64_t byte_count);
+// Admits `byte_count` more for `user_id`, in a directory that no quota limits.
+Status AdmitNewData(const OperationContext& context, uint32_t user_id, uint64_t byte_count);
 // Stops counting the present data of `file` if it has no link. Its reclamation has to wait for every session (I14).
 void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file);
 

@@ -103,6 +103,11 @@ class SquashPolicy {
 
   Status Restrict(SetDirectoryQuota& set) { return MakeSquashError(ErrorCode::kNotPermitted, set.inode); }
 
+  // The job checks its caller's permissions.
+  Status Restrict(RemoveTree& remove) { return RestrictCaller(remove.caller); }
+  Status Restrict(CopyTree& copy) { return RestrictCaller(copy.caller); }
+  Status Restrict(CancelTreeJob& cancel) { return RestrictUser(cancel.user_id); }
+
   // Every operation is listed, so that a new one does not compile until it has a policy.
   Status Restrict(OpenSession&) { return {}; }
   Status Restrict(CloseSession&) { return {}; }
@@ -115,10 +120,18 @@ class SquashPolicy {
   Status Restrict(MarkImport&) { return {}; }
   Status Restrict(NoOperation&) { return {}; }
   Status Restrict(UnchargeFile&) { return {}; }
+  Status Restrict(KeepChangeFeed&) { return MakeSquashError(ErrorCode::kPermissionDenied, kRootInode); }
 
  private:
   Status RestrictUser(uint32_t& user_id) const {
     if (user_id == 0 || privilege_ == Privilege::kNobody) user_id = kNobodyId;
+    return {};
+  }
+
+  Status RestrictCaller(Credentials& caller) const {
+    if (caller.user_id == 0 || privilege_ == Privilege::kNobody) caller = {kNobodyId, kNobodyId};
+    if (caller.group_id == 0) caller.group_id = kNobodyId;
+    std::erase(caller.groups, 0);
     return {};
   }
 
@@ -149,7 +162,7 @@ class SquashPolicy {
     const Result<Answer> answer = volume_.GetReader().AnswerQuery(GetXattrQuery{inode, std::string(kAccessAclName)});
     if (!evaluates_acl || !answer.ok()) return MayAccess(privilege_, attributes, bits, answer.ok());
     const Result<PosixAcl> acl = PosixAcl::Parse(std::get<std::string>(*answer));
-    return acl.ok() && acl->GrantsAccessToNobody(attributes, bits);
+    return acl.ok() && acl->GrantsAccess(attributes, {kNobodyId, kNobodyId}, bits);
   }
 
   // Whoever may change a file's data or group removes its privileges by that.

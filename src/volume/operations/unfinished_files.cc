@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "volume/operations/change_feed.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/write_leases.h"
@@ -335,6 +336,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CloseFile&
   const bool had_mark = FinishFile(context, file->value);
   const bool lacks_writes = failure == UnfinishedCause::kWriteBackFailed && file->value.attributes.link_count > 0;
   if (failure && (had_mark || lacks_writes)) AddReportedMark(context, file->value, *failure);
+  if (had_mark) RecordClose(context, file->value);
   const bool has_lease = file->value.attributes.write_lease_holder == context.session;
   if (has_lease) EndWriteLease(context.volume, file->value);
   // An anonymous file has no marks. It becomes an ordinary unlinked file, which CreateLink refuses.

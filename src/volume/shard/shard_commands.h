@@ -11,6 +11,7 @@
 #include "volume/backup/backup_commands.h"
 #include "volume/branch/branch_commands.h"
 #include "volume/branch/transaction_commands.h"
+#include "volume/tree/tree_job_commands.h"
 
 namespace rowan {
 
@@ -314,7 +315,7 @@ using ShardOperation =
                  DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
                  RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand,
                  AdvanceCommitCommand, DeleteBranchRecordsCommand, CreateShardCloneCommand, BeginCompositeCommand,
-                 ExtendCompositeCommand, CountDirectoriesCommand>;
+                 ExtendCompositeCommand, CountDirectoriesCommand, AdvanceTreeJobCommand, UnlinkHiddenInodesCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

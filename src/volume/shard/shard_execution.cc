@@ -21,6 +21,8 @@
 #include "volume/operations/write_leases.h"
 #include "volume/shard/live_shard.h"
 #include "volume/shard/shard_migrations.h"
+#include "volume/tree/hidden_trees.h"
+#include "volume/tree/tree_jobs.h"
 
 namespace rowan::volume {
 namespace {
@@ -86,6 +88,8 @@ class CommandExecutor {
   Result<Empty> Execute(const SetTransactionModeCommand& command);
   Result<Empty> Execute(const AdvanceCommitCommand& command);
   Result<Empty> Execute(const DeleteBranchRecordsCommand& command);
+  Result<Empty> Execute(const AdvanceTreeJobCommand& command);
+  Result<Empty> Execute(const UnlinkHiddenInodesCommand& command);
   Empty Execute(const ReclaimRecords& command);
   Result<Empty> Execute(const CountDirectoriesCommand& command);
   Empty Execute(const ForgetObjects& command);
@@ -374,6 +378,7 @@ Result<Empty> CommandExecutor::Execute(const ExpireSessions& command) {
 Result<Empty> CommandExecutor::Execute(const ExpireAuditRecords& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   DropAuditRecords(volume->header.audit, time_);
+  DropAuditRecords(volume->header.map.change_feed.events, time_);
   return Empty();
 }
 
@@ -397,6 +402,20 @@ Result<Empty> CommandExecutor::Execute(const AdvanceCommitCommand& command) {
 Result<Empty> CommandExecutor::Execute(const DeleteBranchRecordsCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
   if (const BranchTag tag = FindEndedBranch(volume->header)) DeleteBranchRecords(*volume, tag);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const AdvanceTreeJobCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  return ConvertToResult(
+      AdvanceTreeJob({.volume = *volume, .time = time_, .feature_version = feature_version_}, command));
+}
+
+Result<Empty> CommandExecutor::Execute(const UnlinkHiddenInodesCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  if (MayChangeTrees(volume->header)) {
+    UnlinkHiddenInodes({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
+  }
   return Empty();
 }
 

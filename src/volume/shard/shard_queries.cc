@@ -4,6 +4,7 @@
 #include "volume/map/ancestry.h"
 #include "volume/map/difference.h"
 #include "volume/operations/audit_trail.h"
+#include "volume/operations/change_feed.h"
 #include "volume/operations/confinement.h"
 #include "volume/operations/directory_accounts.h"
 #include "volume/operations/mutation_dispatch.h"
@@ -12,6 +13,8 @@
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/shard/live_shard.h"
+#include "volume/tree/hidden_trees.h"
+#include "volume/tree/tree_jobs.h"
 
 namespace rowan::volume {
 namespace {
@@ -27,6 +30,11 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   }
   if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
   if (const auto* list = std::get_if<ListTransactionsQuery>(&query)) return Answer(ListTransactions(volume, *list));
+  if (const auto* get = std::get_if<GetTreeJobQuery>(&query)) return GetTreeJobStatus(volume, *get);
+  if (const auto* list = std::get_if<ListChangesQuery>(&query)) return ListChanges(volume, *list);
+  if (volume.header.map.tree_jobs.has_hidden_directory) {
+    if (std::optional<Result<Answer>> answer = AnswerIfHidden(volume, query)) return *std::move(answer);
+  }
   if (const auto* usage_query = std::get_if<GetDirectoryUsageQuery>(&query)) {
     return AnswerUsageQuery(volume, *usage_query);
   }
@@ -52,10 +60,12 @@ Result<Answer> AnswerPermittedQuery(LiveVolume& volume, const ViewQuery& query) 
 }
 
 // For VersionedAnswer::change_version. Whatever binds a name to an inode changes that inode, and whatever removes a
-// name changes its directory. Reverts and long merges become visible after the versions that they give their inodes.
+// name changes its directory. Reverts and long merges become visible after the versions that they give their inodes,
+// and the directories of a removed tree lose their names before they change.
 Version FindChangeVersion(LiveVolume& volume, const Query& query, const Result<Answer>& answer) {
   const VolumeHeader& header = volume.header;
   if (header.is_block || header.backup.visible_snapshot) return {};
+  if (!answer.ok() && header.map.tree_jobs.has_hidden_directory) return {};
   const QueryProperties properties = GetProperties(query);
   const auto* lookup = std::get_if<LookupQuery>(&query);
   const bool is_absent = answer.code() == ErrorCode::kNotFound || answer.code() == ErrorCode::kNoAttribute;
@@ -247,7 +257,8 @@ Result<AuditPage> ShardQueries::ListAuditRecords(const ListAuditRecordsRequest& 
 
 bool ShardQueries::HasExpiredAuditRecords(VolumeId id, WallTime time) {
   const Result<LiveVolume*> found = shard_.FindVolume(id);
-  return found.ok() && (*found)->header.audit.HasExpiredSegment(time);
+  return found.ok() && ((*found)->header.audit.HasExpiredSegment(time) ||
+                        (*found)->header.map.change_feed.events.HasExpiredSegment(time));
 }
 
 std::map<SessionId, Version> ShardQueries::ListSessions(VolumeId id) {

@@ -40,7 +40,8 @@ ShardReplica::~ShardReplica() = default;
 bool ShardReplica::IsReplicated(std::string_view key) {
   const std::optional<VolumeTable> table = GetVolumeTable(key);
   return table != VolumeTable::kSessions && table != VolumeTable::kObjects && table != VolumeTable::kUnfinishedFiles &&
-         table != VolumeTable::kAuditRecords && table != VolumeTable::kDirectoryAccounts &&
+         table != VolumeTable::kAuditRecords && table != VolumeTable::kChangeEvents &&
+         table != VolumeTable::kTreeJobRows && table != VolumeTable::kDirectoryAccounts &&
          table != VolumeTable::kSubdirectories;
 }
 

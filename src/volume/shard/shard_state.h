@@ -15,6 +15,7 @@
 #include "volume/shard/shard_migrations.h"
 #include "volume/shard/shard_queries.h"
 #include "volume/shard/shard_replica.h"
+#include "volume/tree/shard_tree_jobs.h"
 
 namespace rowan {
 
@@ -44,6 +45,7 @@ class ShardState {
   volume::ShardGarbage garbage() { return volume::ShardGarbage(*shard_); }
   volume::ShardMigrations migrations() { return volume::ShardMigrations(*shard_); }
   volume::ShardTransactions transactions() { return volume::ShardTransactions(*shard_); }
+  volume::ShardTreeJobs tree_jobs() { return volume::ShardTreeJobs(*shard_); }
   volume::ShardBackups backups() { return volume::ShardBackups(*shard_); }
 
  private:

@@ -8,13 +8,13 @@ namespace {
 
 using testing::HasSubstr;
 
-Credentials CreateAuthority() { return *CreateCertificateAuthority("cluster", 24h); }
+TlsCredentials CreateAuthority() { return *CreateCertificateAuthority("cluster", 24h); }
 
 TEST(CertificatesTest, ParsesWhatItIssues) {
-  const Credentials authority = CreateAuthority();
+  const TlsCredentials authority = CreateAuthority();
   const WallTime now = std::chrono::system_clock::now().time_since_epoch();
   for (const Role role : {Role::kClient, Role::kServer, Role::kAdmin}) {
-    const Credentials issued = *IssueCertificate(authority, "höst/OU=admin", role, 1000h);
+    const TlsCredentials issued = *IssueCertificate(authority, "höst/OU=admin", role, 1000h);
     const CertificateInfo info = *ParseCertificate(issued.certificate_pem);
     EXPECT_EQ(info.identity.name, "höst/OU=admin");
     EXPECT_EQ(info.identity.role, role);
@@ -26,7 +26,7 @@ TEST(CertificatesTest, ParsesWhatItIssues) {
 }
 
 TEST(CertificatesTest, RejectsBadInput) {
-  Credentials authority = CreateAuthority();
+  TlsCredentials authority = CreateAuthority();
   for (const std::string& name : {std::string(), std::string(65, 'a'), std::string("\xff")}) {
     EXPECT_THAT(IssueCertificate(authority, name, Role::kClient, 1h).status().message, HasSubstr("1 to 64"));
   }

@@ -50,11 +50,11 @@ class NetworkTest : public PosixFixture {
 
   sockaddr* GetEndpoint() { return reinterpret_cast<sockaddr*>(&endpoint_); }
 
-  Credentials Issue(std::string_view name, Role role, Duration validity = 1h) {
+  TlsCredentials Issue(std::string_view name, Role role, Duration validity = 1h) {
     return *IssueCertificate(authority_, name, role, validity);
   }
 
-  TlsFiles WriteTlsFiles(const std::string& prefix, const Credentials& credentials) {
+  TlsFiles WriteTlsFiles(const std::string& prefix, const TlsCredentials& credentials) {
     // A new inode each time, because timestamps are coarse.
     const auto replace_file = [&](const std::string& name, std::string_view content) {
       std::filesystem::rename(WriteHostFile("temporary", content), GetPath(name));
@@ -82,7 +82,7 @@ class NetworkTest : public PosixFixture {
     RunTask(group.Join());
   }
 
-  Status ConnectWith(const Credentials& credentials) {
+  Status ConnectWith(const TlsCredentials& credentials) {
     Status status;
     AcceptFrom([&, files = WriteTlsFiles("client", credentials)] {
       const auto runtime = *PosixRuntime::Create({.tls = files});
@@ -118,7 +118,7 @@ class NetworkTest : public PosixFixture {
   Connection& client() { return **client_; }
   Connection& server() { return **server_; }
 
-  Credentials authority_ = *CreateCertificateAuthority("cluster", 1h);
+  TlsCredentials authority_ = *CreateCertificateAuthority("cluster", 1h);
   FileDescriptor port_reservation_{socket(AF_INET, SOCK_STREAM, 0)};
   sockaddr_in endpoint_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   Address address_;
@@ -128,7 +128,7 @@ class NetworkTest : public PosixFixture {
 };
 
 TEST_F(NetworkTest, ReportsThePeersIdentity) {
-  const Credentials credentials = Issue("host-7", Role::kClient);
+  const TlsCredentials credentials = Issue("host-7", Role::kClient);
   ASSERT_EQ(ConnectWith(credentials), Status());
   EXPECT_EQ(server().peer().name, "host-7");
   EXPECT_EQ(server().peer().role, Role::kClient);
@@ -175,7 +175,7 @@ TEST_F(NetworkTest, WriteToClosedPeerFailsWithoutASignal) {
 }
 
 TEST_F(NetworkTest, RefusesClientOfAnotherAuthority) {
-  const Credentials other_authority = *CreateCertificateAuthority("cluster", 1h);
+  const TlsCredentials other_authority = *CreateCertificateAuthority("cluster", 1h);
   EXPECT_THAT(ConnectWith(*IssueCertificate(other_authority, "host", Role::kAdmin, 1h)).message,
               HasSubstr("unknown ca"));
   EXPECT_THAT(server_.status().message, HasSubstr("certificate verify failed"));
@@ -187,8 +187,8 @@ TEST_F(NetworkTest, RefusesServerOfAnotherAuthority) {
 }
 
 TEST_F(NetworkTest, RefusesCertificateIssuedByALeaf) {
-  const Credentials leaf = Issue("host", Role::kClient);
-  Credentials chained = *IssueCertificate(leaf, "admin", Role::kAdmin, 1h);
+  const TlsCredentials leaf = Issue("host", Role::kClient);
+  TlsCredentials chained = *IssueCertificate(leaf, "admin", Role::kAdmin, 1h);
   chained.certificate_pem += leaf.certificate_pem;
   EXPECT_FALSE(ConnectWith(chained).ok());
   EXPECT_THAT(server_.status().message, HasSubstr("certificate verify failed"));
@@ -229,7 +229,7 @@ TEST_F(NetworkTest, RefusesServerWithoutTheServerRole) {
 }
 
 TEST_F(NetworkTest, UsesRenewedCertificateOnceItsKeyMatches) {
-  const Credentials renewed = Issue("server-1", Role::kServer);
+  const TlsCredentials renewed = Issue("server-1", Role::kServer);
   WriteTlsFiles("node", {renewed.certificate_pem, ReadHostFile("node.key")});
   ConnectPair(address_);
   EXPECT_EQ(client().peer().name, "server-0");

@@ -1,0 +1,27 @@
+# The change feed
+
+## Problem
+
+A pipeline could learn of new frames only by polling `snapshot diff`, which needs two snapshots and shows a renamed directory as hundreds of lines.
+The feed must be complete or say that it is not, and the leader's apply is the farm's bottleneck.
+
+The options were reasoned about, and only the bold ones were built.
+
+| Question | Option | Result |
+|---|---|---|
+| Where | Further actions in the [audit trail](audit-trail.md) | Creations and closes would push removals out of it, and every volume would pay. |
+| | The leader's memory | Every failover would be a gap. |
+| | **A table of its own, with the trail's segments and limits** | Deduplication, replication, moves and expiry needed no new code. |
+| When | Always | Two more rows and walks to the root for each file of a render wave. |
+| | A setting | A reader with only a grant could not start it, and nobody would turn it off. |
+| | **For 7 days after a reader's mutation** | Otherwise an operation pays one comparison. |
+| A transaction | Move its events during the merge, like its audit records | They would be readable before the files, and out of order. |
+| | One event for the directory | An asset's files are what the pipeline waits for. |
+| | **Reserve their indexes at the commit, and fill them afterwards** | Readers stop at the first reserved index. |
+| `--follow` | A request that waits at the leader | A new method through gateways, and its state in a failover. |
+| | **A query every 100 ms** | An idle one reads only the header. |
+
+A cursor has the volume's id and a version besides the index. Indexes repeat in a new volume of the same name, and after a cluster is restored from a backup. Versions do not,
+because they jump under each new leader, so the check that protects a host's floor also exposes such a cursor.
+
+A transaction's paths are stored below its root, because that can be renamed before the commit.

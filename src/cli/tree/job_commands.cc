@@ -1,0 +1,198 @@
+// `rowan tree remove` and `rowan tree copy`.
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+#include <csignal>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/common/output.h"
+#include "cli/tree/tree_directory.h"
+
+namespace rowan {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kMinPollInterval = 2ms;
+constexpr Duration kMaxPollInterval = 20ms;
+constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
+
+std::atomic<bool> is_interrupted = false;
+
+struct RemoveArguments {
+  TreePath path;
+  bool is_confirmed = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("PATH", path, "VOLUME:PATH, or a directory in a live mount");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+  }
+};
+
+struct CopyArguments {
+  TreePath source;
+  TreePath destination;
+
+  void Declare(Command& command) {
+    command.AddParameter("SOURCE", source, "VOLUME[@SNAPSHOT]:PATH, or a path in a live mount, also below .snapshots");
+    command.AddParameter("DESTINATION", destination, "The new name in the same volume, which must not exist");
+  }
+};
+
+// A name in an open directory.
+struct TreeEntry {
+  std::unique_ptr<TreeDirectory> directory;
+  std::string name;
+};
+
+Result<TreeEntry> OpenEntry(const GlobalOptions& options, TreePath path) {
+  while (path.path.size() > 1 && path.path.ends_with('/')) path.path.pop_back();
+  const fs::path full_path = path.path;
+  const std::string name = full_path.filename();
+  if (name.empty() || name == "." || name == "..") {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} does not end with the name of an entry", path.text);
+  }
+  if (name.size() > kMaxNameBytes) {
+    return MakeError(ErrorCode::kNameTooLong, "the name has {} bytes, but the limit is {}", name.size(), kMaxNameBytes);
+  }
+  path.path = full_path.has_parent_path() ? full_path.parent_path().string() : path.volume ? "/" : ".";
+  ROWAN_ASSIGN_OR_RETURN(auto directory, TreeDirectory::Open(options, path, TreeAccess::kWrite));
+  return TreeEntry{std::move(directory), name};
+}
+
+Result<TreeDirectoryId> IdentifyDirectory(const GlobalOptions& options, const TreePath& path) {
+  ROWAN_ASSIGN_OR_RETURN(const auto directory, TreeDirectory::Open(options, path, TreeAccess::kRead));
+  return directory->Call(IdentifyCall());
+}
+
+// A path below `.snapshots` is in no live directory, so the source is named from the last one above it.
+Result<CopySource> LocateMountedSource(const GlobalOptions& options, const fs::path& path) {
+  std::error_code error;
+  const bool is_directory = fs::is_directory(fs::symlink_status(path, error));
+  fs::path base =
+      error ? fs::path() : fs::canonical(is_directory ? path : fs::absolute(path, error).parent_path(), error);
+  if (error) return MakeSystemError(error.value(), "cannot find the source");
+  CopySource source;
+  if (!is_directory) source.path = path.filename();
+  Result<TreeDirectoryId> identity = IdentifyDirectory(options, {.path = base});
+  if (!identity.ok()) {
+    const auto marker = std::ranges::find(base, fs::path(kSnapshotDirectoryName));
+    if (marker == base.end() || std::next(marker) == base.end()) return identity.status();
+    source.snapshot_name = *std::next(marker);
+    for (auto part = base.end(); part != std::next(marker, 2);) source.path = (*--part / source.path).string();
+    fs::path live_path;
+    for (auto part = base.begin(); part != marker; ++part) live_path /= *part;
+    identity = IdentifyDirectory(options, {.path = live_path});
+    // Otherwise that entry is a stored directory, and not the list of snapshots.
+    if (IdentifyDirectory(options, {.path = live_path / kSnapshotDirectoryName}).ok()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the path has a stored {:?}; name the source as VOLUME@SNAPSHOT:PATH", kSnapshotDirectoryName);
+    }
+  }
+  ROWAN_ASSIGN_OR_RETURN(source.base, std::move(identity));
+  return source;
+}
+
+Result<CopySource> LocateSource(const GlobalOptions& options, const TreePath& path) {
+  if (!path.volume) return LocateMountedSource(options, path.path);
+  return CopySource{{.volume_name = path.volume->volume_name}, path.volume->snapshot_name, path.path};
+}
+
+// After the first SIGINT or SIGTERM it cancels the job, and still learns its outcome.
+template <typename BeginCall>
+Result<TreeJobStatus> RunJob(TreeDirectory& directory, BeginCall begin) {
+  struct sigaction action{};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+  ROWAN_ASSIGN_OR_RETURN(const TreeJobId id, directory.Call(std::move(begin)));
+  ProgressLine progress;
+  for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    std::this_thread::sleep_for(interval);
+    if (is_interrupted.exchange(false)) std::ignore = directory.Call(CancelJobCall{id});
+    Result<TreeJobStatus> status = directory.Call(GetJobCall{id});
+    if (!status.ok() && is_interrupted) continue;
+    if (!status.ok()) {
+      return MakeError(ErrorCode::kOutcomeUnknown,
+                       "the servers will finish it or change nothing, but cannot be asked: {}", status.status());
+    }
+    if (!status->outcome.ok()) return MakeError(status->outcome.code, "{}; nothing changed", status->outcome);
+    if (status->has_ended) return status;
+    if (status->inode_count > 0) progress.Update(fmt::format("{} files and directories", status->inode_count));
+  }
+}
+
+Status RemoveTreeAtPath(const GlobalOptions& options, const RemoveArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const TreeEntry entry, OpenEntry(options, arguments.path));
+  ROWAN_ASSIGN_OR_RETURN(const auto root, TreeDirectory::Open(options, arguments.path, TreeAccess::kRead));
+  ROWAN_ASSIGN_OR_RETURN(const TreeDirectoryId identity, root->Call(IdentifyCall()));
+  ROWAN_ASSIGN_OR_RETURN(const DirectoryUsagePage page, root->Call(GetUsageCall()));
+  const DirectoryUsage& usage = page.total;
+  const std::string content = fmt::format(
+      "{:?} of volume {:?}, with {}{} files and {} subdirectories ({})", arguments.path.text, identity.volume_name,
+      page.is_counting ? "at least " : "", usage.file_count, usage.directory_count, FormatSize(usage.allocated_bytes));
+  // Unlike a deleted volume or snapshot, it cannot be restored by a command.
+  if (!arguments.is_confirmed && isatty(STDIN_FILENO) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "without a terminal, pass --yes to remove {}", content);
+  }
+  ROWAN_RETURN_IF_ERROR(
+      ConfirmAction(fmt::format("Remove {}? Only a snapshot can bring them back.", content), arguments.is_confirmed));
+  ROWAN_RETURN_IF_ERROR(RunJob(*entry.directory, RemoveCall{entry.name, identity}));
+  PrintResult(options,
+              {{"path", arguments.path.text},
+               {"files", usage.file_count},
+               {"directories", usage.directory_count},
+               {"bytes", usage.allocated_bytes}},
+              fmt::format("Removed {}. The space returns in the background.", content));
+  return {};
+}
+
+Status CopyTreeToPath(const GlobalOptions& options, const CopyArguments& arguments) {
+  if (arguments.source.path.size() > PATH_MAX) {
+    return MakeError(ErrorCode::kNameTooLong, "SOURCE has more than {} bytes", PATH_MAX);
+  }
+  ROWAN_ASSIGN_OR_RETURN(CopySource source, LocateSource(options, arguments.source));
+  ROWAN_ASSIGN_OR_RETURN(const TreeEntry entry, OpenEntry(options, arguments.destination));
+  ROWAN_ASSIGN_OR_RETURN(const TreeJobStatus status, RunJob(*entry.directory, CopyCall{std::move(source), entry.name}));
+  std::string text = fmt::format("Copied {} files and directories to {:?}. They share {} with the source.",
+                                 status.inode_count, arguments.destination.text, FormatSize(status.byte_count));
+  if (status.unfinished_file_count > 0) {
+    text += fmt::format(
+        "\n{} files were still being written, so their copies are unfinished; see `rowan volume unfinished`.",
+        status.unfinished_file_count);
+  }
+  PrintResult(options,
+              {{"source", arguments.source.text},
+               {"destination", arguments.destination.text},
+               {"inodes", status.inode_count},
+               {"bytes", status.byte_count},
+               {"unfinished_files", status.unfinished_file_count}},
+              text);
+  return {};
+}
+
+Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
+  const Status status = RemoveTreeAtPath(options, arguments);
+  return status.ok() ? status : MakeError(status.code, "cannot remove {:?}: {}", arguments.path.text, status);
+}
+
+Status RunCopy(const GlobalOptions& options, const CopyArguments& arguments) {
+  const Status status = CopyTreeToPath(options, arguments);
+  if (status.ok()) return status;
+  return MakeError(status.code, "cannot copy {:?} to {:?}: {}", arguments.source.text, arguments.destination.text,
+                   status);
+}
+
+}  // namespace
+
+void AddTreeJobCommands(Command& root) {
+  Command& group = AddTreeGroup(root);
+  group.AddCommand("remove", "Remove a directory and everything below it, in one commit", RunRemove);
+  group.AddCommand("copy", "Copy a directory or file, also from a snapshot, without copying its data", RunCopy);
+}
+
+}  // namespace rowan
