@@ -1,6 +1,7 @@
 #include "volume/branch/branch_merger.h"
 
 #include "volume/backup/staged_changes.h"
+#include "volume/map/ancestry.h"
 #include "volume/map/extent_editor.h"
 #include "volume/operations/lock_records.h"
 #include "volume/operations/unfinished_files.h"
@@ -78,6 +79,10 @@ void BranchMerger::MergeInode(const InodeChange& change) {
     if (own->IsDirectory() && change.base != nullptr && !change.IsRemoved() && change.IsMoved()) {
       changes_.names[own->id()].insert(kMovedDirectoryName);
     }
+  } else if (own->entry_count == change.base->entry_count &&
+             own->attributes.link_count == change.base->attributes.link_count &&
+             !IsAtOrBelow(volume_.map, Version(), change.id, branch_.root)) {
+    return;  // Likewise, if another has moved it out of the branch's directory.
   }
   if (change.IsRemoved()) return UnlinkStagedInode(context_, change.id);
 

@@ -5,9 +5,11 @@
 
 #include "rpc/schema/permission_rules.h"
 #include "volume/branch/commit.h"
+#include "volume/map/ancestry.h"
 #include "volume/map/extent_editor.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/cache_locks.h"
+#include "volume/operations/granted_tree.h"
 #include "volume/operations/link_names.h"
 #include "volume/operations/lock_records.h"
 #include "volume/operations/sessions.h"
@@ -120,11 +122,22 @@ bool BranchValidator::CheckFile(const InodeChange& change) {
       // The recorded name of a file with several links may have been outside the root all along.
       const std::optional<LinkName> link = FindLinkName(volume_, own.value);
       if (link && IsBelowRoot(link->parent)) CheckLocation(link->parent);
+      CheckLiveLinks(live);
       CheckOwnerQuota(change);
     }
   }
   CheckMarks(change);
   return true;
+}
+
+// The branch's own names do not show that another has moved the file's directory out: it may have added one.
+void BranchValidator::CheckLiveLinks(const Inode& live) {
+  if (!GrantedTree(volume_, branch_.root).IsLinkedOutside(live.id())) return;
+  const auto check_parent = [&](InodeId parent) {
+    if (IsAtOrBelow(volume_.map, branch_.base, parent, branch_.root)) CheckLocation(AddBranchTag(commit_.tag, parent));
+  };
+  check_parent(live.parent);
+  for (const LinkName& link : live.earlier_links) check_parent(link.parent);
 }
 
 void BranchValidator::CheckMarks(const InodeChange& change) {

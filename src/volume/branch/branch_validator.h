@@ -27,6 +27,7 @@ class BranchValidator {
   void CheckDirectory(const InodeChange& change);
   // Returns false as Check returns nothing.
   bool CheckFile(const InodeChange& change);
+  void CheckLiveLinks(const Inode& live);
   void CheckMarks(const InodeChange& change);
   void CheckOwnerQuota(const InodeChange& change);
   // Checks that the tagged `directory` will be below the branch's root after the merge, and that no access to it has

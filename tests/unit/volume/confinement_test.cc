@@ -264,6 +264,38 @@ TEST_F(ConfinementTest, TransactionCannotChangeWhatHasMovedOut) {
   }
 }
 
+TEST_F(ConfinementTest, TransactionCannotLinkAFileWhoseDirectoryHasMovedOut) {
+  const TestTransaction transaction = Begin(shard_, {shot_});
+  ASSERT_EQ(MutateConfined(CreateLink{transaction.Map(particles_), transaction.root, "kept"}).status(), Status());
+  Run(RenameEntry{shot_, "cache", private_, "cache"});
+  EXPECT_THAT(Commit(shard_, transaction),
+              ElementsAre(CommitProblem{CommitProblemKind::kMovedOut, "/show/shot/cache"}));
+  EXPECT_FALSE(IsReadable(particles_));
+}
+
+TEST_F(ConfinementTest, CommitLeavesTheTimesOfADirectoryThatHasMovedOut) {
+  const InodeId inner = shard_.Create("inner", kDirectoryMode, cache_);
+  const TestTransaction transaction = Begin(shard_, {shot_});
+  const WallTime time = shard_.GetAttributes(inner).modification_time;
+  const SetAttributes change{.inode = transaction.Map(inner), .modification_time = time + std::chrono::hours(1)};
+  ASSERT_EQ(MutateConfined(change).status(), Status());
+  Run(RenameEntry{shot_, "cache", private_, "cache"});
+  EXPECT_TRUE(Commit(shard_, transaction).empty());
+  EXPECT_EQ(shard_.GetAttributes(inner).modification_time, time);
+}
+
+TEST_F(ConfinementTest, RefusedCommitNamesNoPathOutsideItsDirectory) {
+  Run(CreateLink{frame_, private_, "secret"});
+  const TestTransaction transaction = Begin(shard_, {shot_});
+  for (const InodeId file : {transaction.Map(frame_), transaction.Map(particles_), frame_, particles_}) {
+    ASSERT_EQ(MutateConfined(SetAttributes{file, 0777}).status(), Status());
+  }
+  ASSERT_FALSE(Commit(shard_, transaction).empty());
+  EXPECT_THAT(GetConfinedView().RunQuery(ListTransactionsQuery{transaction.id})->transactions.at(0).problems,
+              UnorderedElementsAre(CommitProblem{CommitProblemKind::kChanged, "/show/shot"},
+                                   CommitProblem{CommitProblemKind::kChanged, "/show/shot/cache/particles"}));
+}
+
 TEST_F(ConfinementTest, TransactionsOnOtherDirectoriesAreHidden) {
   const TestTransaction above = Begin(shard_, {show_});
   const TestTransaction inside = Begin(shard_, {cache_});
