@@ -56,6 +56,6 @@ Blender streams its textures, and received 190 MB before and with 8 KiB. A singl
 | Cost | Measurement |
 |---|---|
 | Wake-ups | A cold task sends 640 LOOKUPs and 780 READs, and about 1,000 more LOOKUPs through `current`. Pinned tasks on `--write-back` mounts cost 1,600 hosts 927 ms instead of 1,220. |
-| Timers | With 30 hosts on one core and six gateways, a mount woke 2,800 times per task instead of 2,150. The suspect is each link's liveness check, every 100 ms. |
+| Timers | With 30 hosts on one core and six gateways, a mount woke 2,800 times per task instead of 2,150. Neither `--no-gateway-reads` nor a delay of 1 s for the disk cache's batches changed that, so the cause is open. |
 | The kernel's new pages for the files | 6% of a farm host's samples |
 | The kernel's read-ahead | Under 1 MB per task: a limit of 16 KiB gave 22.8 MB instead of 23.5, for 90 more requests |
