@@ -48,6 +48,39 @@ Gains are shares of the shard's loop in profiles of `tools/benchmark.py leader m
 neither waits for a thread nor starts one. A value that it has read is valid until the next checkpoint's write completes, by the rule of
 [uncached queries](uncached-queries.md). `EntryLookaheadTest` compares the members' digests across checkpoints and replaced entries.
 
+## Measured
+
+`tools/benchmark.py leader --duration 5 --threads 8` on an idle 32-core AMD EPYC virtual machine, with all changes but the last row's, and with flushes of a fixed
+1,024 records per turn. The first column is from [query-loops](query-loops.md#measured), on another day. A run with `*` was profiled meanwhile.
+
+| Per second | Before | After, each run |
+|---|---|---|
+| Mutations | 59,700 to 62,500 | 151,000; 161,000 while creating 2 million files |
+| The leader's loop; a follower's, µs per mutation | 13 to 15; 10 to 11 | 6.6; 4.9, and 6.2; 4.7 |
+| Queries and mutations | 476,000 to 553,000; 70,100 to 72,500 | 1,088,000; 107,000, and 884,000; 93,000* |
+| The same in their first 5 s | | 619,000; 83,000 |
+| The same with lease holders and a snapshot | 250,000 to 341,000; 16,800 to 28,800, in the first 5 s | 613,000; 39,000*, with 200,000 grants |
+| Creates in one directory, of 100,000 offered | 62,700 to 65,000 | 99,600 |
+| Queries of 2 million files, uniform, `cache_size` 200 MiB | | 314,000*, on 9.7 cores |
+| 120,000 queries and 20,000 mutations offered in batches of 8 and 2 | | All; p50 2.4 and 2.0 ms, p99 24 and 16 ms* |
+
+Moving the links costs CPU time in all. With batches of 1 mutation and 6 queries on a machine with twice as many runnable threads as cores, the shard's loop
+fell from 0.67 to 0.25 cores, but the query loops took 0.77, and the median latency rose from 23 to 28 ms, because each hop waited for a core (one run each).
+
+## What stands in the way
+
+The goal allows 4 µs per mutation. No hardware limit is shown to prevent that; the rest is flat.
+
+| Part of the leader's loop | Share | Next step |
+|---|---|---|
+| The operations, without their `Put` | About 30% | Mostly misses of the CPU's cache, and page faults while the cache grows. Only a partitioned apply would divide them. |
+| Encoding records, and the overlay's log and index; half of it for checkpoints | About 20% | Hand copies of dirty records to the writer thread, which would need its own index. |
+| Lease keys | About 12% | List after the apply only what it has created. |
+| Grants and offers, with queries | Up to a quarter | They miss the cache in the table of histories. |
+| Raft's messages and log, and waking the query loops | 5% with large batches, and over 20% with small ones | Raft on a loop of its own |
+
+With mutations, a query costs a query loop about 5 µs, so seven of them end near 1.3 million per second. RocksDB's compaction takes 4 to 6 µs per mutation.
+
 ## Not chosen
 
 | Option | Why |
