@@ -19,10 +19,12 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [cache-groups](cache-groups.md): Cache groups
 - [catalog](catalog.md): The catalog: heartbeats, topology and placement
 - [catch-up](catch-up.md): A follower that is far behind
+- [change-feed](change-feed.md): The change feed
 - [change-log](change-log.md): The overlay as a change log
 - [clones](clones.md): Clones: a volume whose history begins in another
 - [cluster-simulation](cluster-simulation.md): Whole clusters in the simulator
 - [cold-hosts](cold-hosts.md): Cold hosts
+- [commit-pipeline](commit-pipeline.md): The commit pipeline
 - [create-queue](create-queue.md): Why a create waited in a busy cluster
 - [cuts](cuts.md): Cuts of a busy volume
 - [delayed-duplicates](delayed-duplicates.md): Delayed duplicates of commands without a session
@@ -30,6 +32,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [destructive-commands](destructive-commands.md): Destructive commands without a terminal
 - [direct-path](direct-path.md): Bulk data between hosts and stores
 - [direct-writes](direct-writes.md): What limits writes: the disk's segments, and compaction
+- [directory-accounts](directory-accounts.md): Totals and quotas of directories
 - [disk-priority](disk-priority.md): Who gets a store's disk
 - [disk-rollback](disk-rollback.md): Members that return with an empty or an old disk (I15)
 - [encoding](encoding.md): Encoding of messages and records
@@ -37,11 +40,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [error-codes](error-codes.md): Errors that a caller must tell apart
 - [failover](failover.md): Failover, and what real processes showed
 - [farm-wave](farm-wave.md): The wave at full size: where its time goes
+- [file-handles](file-handles.md): File handles
 - [floors](floors.md): A floor that cannot be saved
 - [formats](formats.md): Formats that can change while the farm runs
+- [frame-sequences](frame-sequences.md): Read-ahead across frames
 - [fuse](fuse.md): FUSE mounts and the NBD server
 - [gateway-choice](gateway-choice.md): Which gateway a session uses, and which store a read uses
 - [group-loops](group-loops.md): A loop per Raft group, and reads off the loop
+- [guesses-under-contention](guesses-under-contention.md): Guesses when cores or sites are the limit
 - [host-cache](host-cache.md): The host's disk cache
 - [identity](identity.md): Who is at the other end of a connection
 - [inferences](inferences.md): What a mount may infer (I19)
@@ -56,6 +62,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [many-stores](many-stores.md): The direct path with 240 stores
 - [mapping-write-back](mapping-write-back.md): Write-back of shared mappings
 - [message-costs](message-costs.md): Messages and wake-ups under the peak load
+- [minority-stalls](minority-stalls.md): Stalls when several racks are cut off
 - [mirror](mirror.md): Mirrors
 - [mirrored-settings](mirrored-settings.md): Mirrored settings as typed records
 - [monitoring](monitoring.md): Metrics and the status page
@@ -75,12 +82,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [page-faults](page-faults.md): Fresh memory on the write path
 - [partial-failures](partial-failures.md): Partial failures, and a health check that is true
 - [partial-releases](partial-releases.md): Partial releases and candidates
+- [path-grants](path-grants.md): Grants for a directory
 - [permissions](permissions.md): Permission checks in shared directories
 - [pinned-namespaces](pinned-namespaces.md): Mount namespaces for pinned jobs
 - [placement](placement.md): Replication and placement changes
 - [polling](polling.md): Polling before a loop sleeps
 - [posix](posix.md): POSIX behavior across hosts
 - [probe-storms](probe-storms.md): Probes that grew with the farm
+- [quarter-farm](quarter-farm.md): A quarter of the farm: releases, the peak load and faults
 - [query-loops](query-loops.md): Query loops
 - [quota-allowances](quota-allowances.md): Quotas under write-back, and per user
 - [raft](raft.md): Raft: core, log and snapshots
@@ -112,11 +121,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [spare-capacity](spare-capacity.md): Prefetching with spare capacity
 - [staging-timeout](staging-timeout.md): A bounded wait for staged payload
 - [store-steady-state](store-steady-state.md): The stores' background work under sustained load
+- [task-exchanges](task-exchanges.md): The exchanges of a render task with the leader
 - [term-polls](term-polls.md): Validations in two round trips
 - [tls-cipher](tls-cipher.md): The TLS cipher
+- [top-details](top-details.md): Jobs and directories in `rowan top`
 - [transaction-views](transaction-views.md): Transactions in a mount
 - [transfer-threads](transfer-threads.md): Threads for a client's bulk data
 - [transfer](transfer.md): Import, export and fsck
+- [tree-jobs](tree-jobs.md): Removing and copying a tree
 - [uncached-queries](uncached-queries.md): Queries that miss the record cache
 - [unfinished-files](unfinished-files.md): Keeping half-written files out of releases
 - [volume-map](volume-map.md): The volume map
@@ -334,7 +346,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB23-position-after-append](bugs/page-cache/KB23-position-after-append.md): The position after O_APPEND was wrong
 - [KB33-sqlite-wal-deadlock](bugs/page-cache/KB33-sqlite-wal-deadlock.md): SQLite in WAL mode deadlocked between two hosts
 - [KB35-append-beside-faults](bugs/page-cache/KB35-append-beside-faults.md): A write hung beside page faults after another host's truncation
-- [late-watched-reads](bugs/page-cache/late-watched-reads.md): late-watched-reads: histories on starved hosts have late copies and mapped reads (open)
+- [late-watched-reads](bugs/page-cache/late-watched-reads.md): late-watched-reads: mappings and splices on a slow host missed an acknowledged change (fixed)
 - [mount-1-read-into-mapping](bugs/page-cache/mount-1-read-into-mapping.md): A read into a shared mapping left zero pages
 - [mount-10-append-flag-at-stale-size](bugs/page-cache/mount-10-append-flag-at-stale-size.md): RWF_APPEND wrote at a stale size
 - [mount-11-stale-seek-end](bugs/page-cache/mount-11-stale-seek-end.md): SEEK_END returned an old size
@@ -420,7 +432,6 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 ## Bugs: servers
 
 - [checkpoints-stop-after-full-disk](bugs/servers/checkpoints-stop-after-full-disk.md): A meta server never wrote a checkpoint again
-- [closing-holders-stall](bugs/servers/closing-holders-stall.md): closing-holders-stall: a leader pauses when holders of very many leases close together
 - [core3-3-damaged-replica-leads](bugs/servers/core3-3-damaged-replica-leads.md): core3-3: a replica that lacks records leads until the upgrade is confirmed
 - [core7-1-waiting-changes-take-repair-slots](bugs/servers/core7-1-waiting-changes-take-repair-slots.md): core7-1: changes that cannot finish took all repair slots
 - [core7-2-creation-in-cell-without-quorum](bugs/servers/core7-2-creation-in-cell-without-quorum.md): core7-2: a volume created in a cell without a quorum kept its name
@@ -537,6 +548,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB48-seed-dependent-tests](bugs/tests/KB48-seed-dependent-tests.md): Equal packet loss moves a session with a few seeds
 - [KB49-loosened-tests](bugs/tests/KB49-loosened-tests.md): Tests had been loosened for known bugs
 - [mirror-runbook-test-damage-race](bugs/tests/mirror-runbook-test-damage-race.md): The runbook test of a mirror with damaged files failed at random
+- [moved-call-with-new-request-id](bugs/tests/moved-call-with-new-request-id.md): The simulator repeated a command under a new request id after a move
 - [tsan-1-fork-beside-log-thread](bugs/tests/tsan-1-fork-beside-log-thread.md): tsan-1: a supervisor forked while its log thread was exiting
 - [ubsan-1-invalid-vptr](bugs/tests/ubsan-1-invalid-vptr.md): ubsan-1: UBSan reported an invalid vptr in `MakeSystemError`
 
