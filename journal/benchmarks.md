@@ -108,3 +108,15 @@ to 57). They show that the tools work, and are no baseline.
 |---|---|---|---|---|---|
 | Closed loop, depth 1,024 | 56,360 | 5,582 | 13.9 / 45.1 | 80 (gateway 38, store 25, meta 17) | 0 |
 | Open loop at 70% | 39,584 | 3,944 | 9.7 / 36.7 | 119 | 0 |
+
+## Lost writes across machines
+
+A process of the peak load cannot tell whether another's write, which it finds in a block, came before its own or after.
+
+| Option | Verdict |
+|---|---|
+| Each process writes only its own blocks | Reasoned: the hot blocks would have one writer, which changes the load. |
+| Each block has its write's start time | Reasoned: a write may commit seconds after its start, so a loss within a stall would go unseen. |
+| Each process logs when its writes started and were acknowledged, and `rowan bench verify` reads all logs | Kept: 40 bytes per write. It cannot see the loss of a write that started within the clocks' error of the surviving one's acknowledgement. |
+
+The logs travel through a volume after the recovery, so the machines need no other channel.

@@ -40,4 +40,8 @@ All `maintenance` commands share one revision (`request_id.h`). So a command who
 
 In the simulator, with a writer and a reader on two gateways, no call takes 200 ms in a rolling restart of all nodes, nor when a leader, a gateway, a store and a site in maintenance lose power together.
 Without maintenance, none takes 1.5 s when a leader, its hosts' gateway and a store are killed, paused or starved together (12 seeds each). The simulator charges no CPU time, so these figures
-omit the backlog that caused the misses in `failover.md`. They were not repeated with real processes.
+omit the backlog that caused the misses in `failover.md`.
+
+With real processes at 80,000 operations/s (`tools/benchmark.py racks`, one run), a restart of any role stalled for at most 99 ms, and a rack in maintenance for 315 ms. At
+4,000 operations/s that rack cost 64 ms, so no timeout causes the miss; it was not examined further. The closed loop before it averaged 213,000 operations/s, but only
+114,000 in its last 10 s, on a host that withheld a sixth of the CPU time. Whether the host or compaction caused that is not known.

@@ -29,4 +29,7 @@ Longest write of 30 hosts in the simulator, with 4 of 10 gateways and stores and
 | Leader | 2,784 / 1,747 / 1,287 / 2,025 | 948 / 898 / 862 / 977 |
 | Follower | 2,711 / 1,737 / 1,726 / 1,730 | 1,345 / 1,244 / 772 / 780 |
 
+Those runs retried only within 375 ms. The two above 1.2 s probably met a second group without a quorum, so that window is now 500 ms; its gain was not measured
+by itself. With real processes, the three runs that had taken 2,020, 818 and 2,498 ms then took 1,121, 832 and 1,019.
+
 The roofline is 0.9 s for an election, and 0.7 s for a host to leave a silent gateway.

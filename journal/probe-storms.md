@@ -71,5 +71,5 @@ speed, so sessions moved all the time. That these tests were most of the probes 
 | Each host remembers its results | Reasoned: with 120 gateways, nearly every target is new to it. |
 | A gateway tests its own link against two meta servers after stalls, and withdraws its load report while it loses packets | Kept. It also protects new sessions. A host still tests a gateway that has failed it. |
 
-A move then costs about 25 probes in the simulator, including those of moves that have not ended. If only the path from the hosts loses packets, each host now
+Until eight sessions had moved, the simulator counted 203 probes instead of 1,399. If only the path from the hosts loses packets, each host now
 has to find that out once, by using the gateway.
