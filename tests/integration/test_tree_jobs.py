@@ -6,9 +6,11 @@ import os
 import pty
 import subprocess
 
+import pytest
+
 from format_archives import start_archived_cluster
 from harness import ROWAN_BINARY, run_rowan, wait_until
-from mount_support import acquire_leases, expect_errno, requires_root
+from mount_support import acquire_leases, requires_root, wait_for_causes
 from permission_support import issue_grant
 from transaction_support import read_tree
 
@@ -62,10 +64,10 @@ def test_removal_asks_first_and_then_is_visible_everywhere(mounts):
         acquire_leases(lambda: (read_tree(remote), os.stat("2", dir_fd=working_directory)))
         assert answer_removal(shot, b"y\n").returncode == 0
         assert not remote.exists() and not shot.exists()
-        assert os.listdir(working_directory) == []
         for call in (os.stat, os.mkdir):
-            with expect_errno(errno.ENOENT):
+            with pytest.raises(OSError) as error:
                 call("2", dir_fd=working_directory)
+            assert error.value.errno in (errno.ENOENT, errno.ESTALE)  # The second once the directory has been freed.
         os.close(working_directory)
         wait_until(lambda: (mounts[1] / "link").stat().st_nlink == 1, "the name in the tree is unlinked")
         assert open_file.read() == "one"
@@ -76,15 +78,17 @@ def test_copy_restores_a_shot_and_survives_its_source(shots_cluster):
     root = shots_cluster.mount("shots", "--write-back").path
     remote = shots_cluster.mount("shots", "--kernel-cache").path
     shot = create_shot(root / "show/shot")
+    # The kernel reports a close after the call has returned, and the copy of an open file would block the publish.
+    wait_for_causes(shots_cluster, {}, "shots")
     shots_cluster.run("snapshot", "create", "shots", "monday")
     (shot / "scene").write_text("changed")
-    object_bytes = shots_cluster.run_json("fsck", "--quick", "shots")["object_bytes"]
+    wait_for_causes(shots_cluster, {}, "shots")
     acquire_leases(lambda: (remote / "live").exists())
     check_tree("copy", "show/shot/", "live", cwd=root)
     check_tree("copy", root / "show/.snapshots/monday/shot", root / "mounted")
     check_tree("copy", shot / ".snapshots/monday/scene", root / "scene")
     assert shots_cluster.run_json("tree", "copy", "shots@monday:show/shot", "shots:restored")["inodes"] == 5
-    assert shots_cluster.run_json("fsck", "--quick", "shots")["object_bytes"] == object_bytes
+    assert "reserved" in run_tree("copy", shot, root / ".transaction-5").stderr
     assert "already exists" in run_tree("copy", shot, root / "live").stderr
     shots_cluster.run("volume", "create", "other")
     assert "only one volume" in shots_cluster.run("tree", "copy", "shots:live", "other:live", check=False).stderr

@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/tree/tree_directory.h"
+#include "fuse/immutable/snapshot_file_system.h"
 
 namespace rowan {
 namespace {
@@ -19,7 +20,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kMinPollInterval = 2ms;
 constexpr Duration kMaxPollInterval = 20ms;
-constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
 
 std::atomic<bool> is_interrupted = false;
 
@@ -80,7 +80,7 @@ Result<CopySource> LocateMountedSource(const GlobalOptions& options, const fs::p
   if (!is_directory) source.path = path.filename();
   Result<TreeDirectoryId> identity = IdentifyDirectory(options, {.path = base});
   if (!identity.ok()) {
-    const auto marker = std::ranges::find(base, fs::path(kSnapshotDirectoryName));
+    const auto marker = std::ranges::find(base, fs::path(kSnapshotListName));
     if (marker == base.end() || std::next(marker) == base.end()) return identity.status();
     source.snapshot_name = *std::next(marker);
     for (auto part = base.end(); part != std::next(marker, 2);) source.path = (*--part / source.path).string();
@@ -88,9 +88,9 @@ Result<CopySource> LocateMountedSource(const GlobalOptions& options, const fs::p
     for (auto part = base.begin(); part != marker; ++part) live_path /= *part;
     identity = IdentifyDirectory(options, {.path = live_path});
     // Otherwise that entry is a stored directory, and not the list of snapshots.
-    if (IdentifyDirectory(options, {.path = live_path / kSnapshotDirectoryName}).ok()) {
+    if (IdentifyDirectory(options, {.path = live_path / kSnapshotListName}).ok()) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "the path has a stored {:?}; name the source as VOLUME@SNAPSHOT:PATH", kSnapshotDirectoryName);
+                       "the path has a stored {:?}; name the source as VOLUME@SNAPSHOT:PATH", kSnapshotListName);
     }
   }
   ROWAN_ASSIGN_OR_RETURN(source.base, std::move(identity));

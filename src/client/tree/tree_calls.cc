@@ -1,6 +1,7 @@
 #include "client/tree/tree_calls.h"
 
 #include "client/read/granted_paths.h"
+#include "client/transactions/view_name.h"
 
 namespace rowan {
 namespace {
@@ -59,6 +60,9 @@ Task<Result<TreeReply>> Execute(VolumeClient& client, TreeCaller caller, InodeId
 }
 
 Task<Result<TreeReply>> Execute(VolumeClient& client, TreeCaller caller, InodeId directory, CopyCall call) {
+  if (ParseViewName(call.name)) {
+    co_return MakeError(ErrorCode::kNotPermitted, "the name {:?} is reserved for a transaction", call.name);
+  }
   const CopySource& source = call.source;
   CopyTree copy{.directory = directory, .name = call.name, .search_root = caller.mounted_directory};
   ROWAN_CO_RETURN_IF_ERROR(SetCopySource(client.volume(), source, copy));

@@ -26,7 +26,12 @@ Cached<Inode>& LoadOrCreateHiddenDirectory(const OperationContext& context) {
   Cached<Inode>& directory = volume.map.Load<Inode>(kHiddenDirectory);
   if (IsLinked(&directory.value)) return directory;
   if (directory.exists()) {
-    RemoveUnlinkedInode(volume, FindUnlinkVersion(volume, directory.value));
+    // A clone inherits an unlinked inode without its row.
+    const Version version = FindUnlinkVersion(volume, directory.value);
+    if (LoadStored<InodeId>(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, version)) ==
+        kHiddenDirectory) {
+      RemoveUnlinkedInode(volume, version);
+    }
     directory->attributes.link_count = 2;
   } else {
     InitializeInode(context, kHiddenDirectory, S_IFDIR | S_IRWXU, /*user_id=*/0, /*group_id=*/0);

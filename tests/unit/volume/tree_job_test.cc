@@ -188,6 +188,7 @@ TEST_F(TreeJobTest, RemovalIsAuditedAndEndsTheMarksOfItsFiles) {
 TEST_F(TreeJobTest, CopyIsOfOneVersionAndAppearsInOne) {
   AddFrames(50);
   const Attributes original = GetAttributes(comp_);
+  const ObjectId original_object = GetView().ListExtents(frame_).at(0).source.object;
   BeginJob(MakeCopy());
   ASSERT_TRUE(Mutate(RemoveEntry{comp_, "frame"}).ok());
   MakeFile(comp_, "later");
@@ -202,7 +203,7 @@ TEST_F(TreeJobTest, CopyIsOfOneVersionAndAppearsInOne) {
   const Attributes copy = *LookUp(LookUp(kRootInode, "copy")->inode, "comp");
   EXPECT_EQ(copy.modification_time, original.modification_time);
   EXPECT_EQ(GetView().ListDirectory(copy.inode).size(), 51);
-  EXPECT_TRUE(LookUp(copy.inode, "frame").ok());
+  EXPECT_EQ(GetView().ListExtents(LookUp(copy.inode, "frame")->inode).at(0).source.object, original_object);
   EXPECT_EQ(GetTotals(kRootInode).file_count, 102);
   FinishTreeWork(*this);
   state->FlushCaches();
@@ -314,6 +315,25 @@ TEST_F(TreeJobTest, InterruptedCopyLeavesNothing) {
   });
   EXPECT_EQ(GetUsage().inode_count, usage.inode_count);
   interrupt(ErrorCode::kAlreadyExists, [&](TreeJobId) { MakeDirectory(kRootInode, "copy"); });
+}
+
+TEST_F(TreeJobTest, CloneThatInheritsTheUnlinkedHiddenDirectoryCanUseItAgain) {
+  ASSERT_EQ(RunTreeJob(*this, MakeCopy()), Status());
+  ASSERT_TRUE(AdvanceUnlinks(*this));
+  const VolumeId clone = kVolume + 1;
+  ASSERT_TRUE(Apply(CreateShardCloneCommand{kGroup, kVolume, clone}).ok());
+  const auto mutate_clone = [&](Operation operation, SessionId clone_session) {
+    Mutation mutation = MakeMutation(std::move(operation), clone_session);
+    mutation.volume = clone;
+    return *Commit(mutation);
+  };
+  const SessionId clone_session = mutate_clone(OpenSession{"host-b", {}, true}, {}).session;
+  const TreeJobId id(mutate_clone(CopyTree{kRootInode, "second", {}, shot_}, clone_session).version.value());
+  while (const auto step = state->tree_jobs().FindNextStep(clone, id)) {
+    ASSERT_TRUE(Apply(AdvanceTreeJobCommand{clone, id, step->phase, kTestTreeBudget}).ok());
+  }
+  EXPECT_TRUE(state->queries().AnswerQuery({{clone}, {}, LookupQuery{kRootInode, "second"}}).answer.ok());
+  EXPECT_EQ(CheckMap(clone).defect_count, 0);
 }
 
 TEST_F(TreeJobTest, HiddenTreesOfARevertACloneOrAPromotedMirrorAreFreed) {
