@@ -53,5 +53,18 @@ Single runs with two sites, on 32 cores whose load average was 75 to 200, so the
 | Merged reads off the loop | 100,000 | 5.2 s, 5 µs | 8.5 s, 7 µs |
 | With `PreloadRecords` at the sites | 150,000 | 5.9 s, 4 µs | 8.5 s, 6 µs |
 
-The goal of 10 s for 750,000 files is not shown, and that size was not run. What stands in the way is the site: one loop applies the records,
-and writes an index entry for each. Sorted tables that a worker builds from the pages would remove both costs.
+On an idle 32-core machine, that build published 750,000 new files in 10.1 s, and as many more in 17.2 s. Writes to another volume had a p99 of 11 and 13 ms.
+
+## The site's loop
+
+The loop was busy for under half of that time. It waited for each checkpoint of 2 MiB, and a third of its work was the growth of the record cache's index,
+for records that nothing read again. The three builds below ran side by side, three times, with 150,000 new files and a load average of 50 to 100.
+
+| Build | First publish, s | Second publish, s | The loop's CPU time in the second, s |
+|---|---|---|---|
+| Before | 2.1 / 2.5 / 3.0 | 4.2 / 4.9 / 5.0 | 1.87 / 1.79 / 1.84 |
+| The job continues during one checkpoint | 1.5 / 2.1 / 2.6 | 2.7 / 4.2 / 5.1 | 1.83 / 1.89 / 2.56 |
+| Also, a page's records leave the cache after it | 1.5 / 1.9 / 2.1 | 2.5 / 3.8 / 4.2 | 1.11 / 1.27 / 1.26 |
+
+**The goal of 10 s for a second publish of 750,000 files is still not shown.** The last build ran at that size only with a load average of 95, and took 10.4 and 24.6 s. In
+the second, the site's loop used 7.3 s and its RocksDB writer 6.2 s, so 10 s needs both busy nearly throughout. Sorted tables that a worker builds from the pages would remove most of both.
