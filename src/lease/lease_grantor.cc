@@ -230,11 +230,16 @@ void LeaseGrantor::RecordRenewal(const LeaseSync& sync) {
   const Duration interval = now - std::exchange(holder.renewal_time, now).value_or(now);
   holder.expiry_time =
       now + kLeaseDuration - kRenewalInterval + std::clamp(interval, kRenewalInterval, kIdleRenewalInterval);
-  if (sync.first_running_number == 0) return;
-  for (auto slot = holder.slots.lower_bound(sync.first_running_number);
-       slot != holder.slots.end() && slot->first <= sync.received_count; ++slot) {
-    rounds_.ExtendSlot(slot->second, holder.expiry_time);
-  }
+  const auto extend_slots = [&](uint64_t first_number, uint64_t last_number) {
+    for (auto slot = holder.slots.lower_bound(first_number); slot != holder.slots.end() && slot->first <= last_number;
+         ++slot) {
+      rounds_.ExtendSlot(slot->second, holder.expiry_time);
+    }
+  };
+  if (sync.first_running_number != 0) extend_slots(sync.first_running_number, sync.received_count);
+  // A revocation that has crossed this renewal is extended only once, because the holder may receive nothing.
+  const uint64_t previous_count = std::exchange(holder.count_at_renewal, holder.revocation_count);
+  extend_slots(std::max(previous_count, sync.received_count) + 1, holder.revocation_count);
 }
 
 Result<LeaseUpdate> LeaseGrantor::Renew(const LeaseSync& sync) {

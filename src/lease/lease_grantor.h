@@ -67,6 +67,7 @@ class LeaseGrantor {
     LeaseHolderId id;
     TimePoint expiry_time;  // No earlier than the holder's own.
     std::optional<TimePoint> renewal_time;
+    uint64_t count_at_renewal = 0;             // Of the revocations.
     absl::btree_map<LeaseKey, uint32_t> keys;  // With the index in KeyState::leases.
     uint64_t revocation_count = 0;
     uint64_t return_count = 0;

@@ -162,6 +162,7 @@ def test_growth_of_a_spliced_file_inspects_no_unrelated_processes(shots_cluster)
         assert count_read_calls() - initial_count < process_count
 
 
+@pytest.mark.long_running
 @pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])
 def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copier_count, rewrite_count):
     """With many copiers, a lookup can span the last close of the file and its next open."""
@@ -170,6 +171,7 @@ def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copie
                               copier_count) == 0
 
 
+@pytest.mark.long_running
 @pytest.mark.parametrize("method", ["link", "chmod", "copy", "truncate", "fault"])
 def test_copies_of_a_rewritten_file_have_no_zeros_beside_other_local_calls(mounts, method):
     (mounts[1] / "file").write_bytes(b"x")

@@ -274,6 +274,21 @@ TEST_P(SlowKernelTest, EachWriteReturnsAfterThePagesAreDropped) {
   }
 }
 
+// The renewal that follows the pause may be sent before the notice is received.
+TEST_P(SlowKernelTest, WriteWaitsForAHostThatPausesBrieflyAtItsNotice) {
+  mount_->kernel.SetNotificationDelay(kLeaseDuration);
+  for (int index = 0; index < 10; ++index) {
+    CacheFirstPage();
+    cluster_->RunFor(index * kRenewalInterval / 10);
+    mount_->client.host().Pause(/*freezes_clock=*/false);
+    const Future<Duration> write = Start(MeasureWrite(*writer_, inode_));
+    cluster_->RunFor(kLeaseDuration - kRenewalInterval - 50ms);
+    mount_->client.host().Resume();
+    Run(write.Get());
+    ASSERT_FALSE(HasPages()) << "write " << index;
+  }
+}
+
 TEST_P(SlowKernelTest, RevertEndsAfterThePagesAreDropped) {
   ASSERT_THAT(Run(cluster_->CallVolume(CreateSnapshotRequest{volume_.group, volume_.id, "old"})), IsOk());
   Run(MeasureWrite(*writer_, inode_));

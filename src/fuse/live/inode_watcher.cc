@@ -18,6 +18,9 @@ constexpr Duration kShortRefreshTimeout = 500ms;
 constexpr Duration kRefreshPollInterval = 2ms;
 constexpr Duration kWarningInterval = 1s;
 constexpr size_t kMaxRefreshCount = 256;
+// Each update may start a thread. On a starved host, a turn of the loop with hundreds would delay the renewal that
+// keeps their change waiting.
+constexpr size_t kMaxUpdatesPerTurn = 8;
 constexpr Duration kMinRetryDelay = 1ms;
 // A grant is refused if it has crossed a revocation, and also until the first renewal of this host's leases.
 constexpr Duration kMaxRefreshRetryDelay = 4ms;
@@ -75,7 +78,8 @@ InodeWatcher::InodeWatcher(Runtime& runtime, VolumeClient& client, bool uses_lea
       update_kernel_(std::move(update_kernel)),
       page_cache_(page_cache),
       session_(client.session()),
-      refresh_slots_(kMaxRefreshCount) {}
+      refresh_slots_(kMaxRefreshCount),
+      turn_slots_(kMaxUpdatesPerTurn) {}
 
 void InodeWatcher::Start() {
   is_running_ = true;
@@ -472,6 +476,10 @@ Task<bool> InodeWatcher::Refresh(const SharedInode& shared_inode) {
   if (inode.handles.empty()) co_return false;
   const Usage usage = inode.GetUsage();
   const std::optional<Attributes> attributes = co_await FetchAttributes(inode, usage);
+  if (kMaxRefreshCount - refresh_slots_.available() > kMaxUpdatesPerTurn) {
+    const Semaphore::Permit turn_permit = co_await turn_slots_.Acquire();
+    co_await runtime_.Yield();
+  }
   if (!attributes || inode.handles.empty()) co_return false;
   const std::optional<Attributes> cover = FindCover(inode.inode, usage, Validity::kHeld);
   inode.update_attributes = *attributes;

@@ -178,6 +178,7 @@ class InodeWatcher final : public ExternalCache {
   SpliceWaitBudget splice_budget_;
   TimePoint next_warning_time_ = TimePoint::min();
   Semaphore refresh_slots_;
+  Semaphore turn_slots_;
   TaskGroup refreshes_;
   TaskGroup recovery_;
   TaskGroup sweep_;
