@@ -11,8 +11,12 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
 #include <system_error>
 #include <thread>
+#include <utility>
 
 #include "runtime/process_status.h"
 
@@ -20,6 +24,8 @@ namespace rowan {
 namespace {
 
 constexpr std::chrono::milliseconds kThreadRetryInterval{20};
+// A new thread and a clone of the device cost more than a notification, and take locks of the whole kernel.
+constexpr std::chrono::seconds kIdleThreadTimeout{1};
 
 // Returns a number above all descriptors of the calling thread. RLIMIT_NOFILE is one too, but can be a billion.
 int ReadDescriptorTableSize() {
@@ -51,29 +57,77 @@ bool KeepOnlyDevice(int device) {
   return true;
 }
 
-void RunOnNewThread(const std::function<void()>& run) {
+std::thread StartThread(const std::function<void()>& run) {
   // At the limit on tasks it waits: the call may neither be skipped nor use the process's descriptor table.
-  std::thread thread;
-  while (!thread.joinable()) {
+  while (true) {
     try {
-      thread = std::thread(run);
+      return std::thread(run);
     } catch (const std::system_error&) {
       std::this_thread::sleep_for(kThreadRetryInterval);
     }
   }
-  thread.join();
 }
+
+void KeepOnlyCloneOfDevice(int device) {
+  if (!KeepOnlyDevice(device)) return;
+  const long clone = syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR);
+  if (syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &device) == 0) syscall(SYS_dup3, clone, device, 0);
+}
+
+// Passes one caller's functions to a thread that ends after kIdleThreadTimeout without one.
+class CallSlot {
+ public:
+  explicit CallSlot(int device) : device_(device) {}
+
+  int device() const { return device_; }
+  // Returns whether a thread must be started for RunCalls.
+  bool Submit(const std::function<void()>& function) {
+    const std::scoped_lock lock(mutex_);
+    function_ = &function;
+    changed_.notify_one();
+    return !std::exchange(has_thread_, true);
+  }
+  void WaitForCompletion() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return function_ == nullptr; });
+  }
+  void RunCalls() {
+    std::unique_lock lock(mutex_);
+    while (changed_.wait_for(lock, kIdleThreadTimeout, [this] { return function_ != nullptr; })) {
+      (*function_)();
+      function_ = nullptr;
+      changed_.notify_one();
+    }
+    has_thread_ = false;
+  }
+
+ private:
+  const int device_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  const std::function<void()>* function_ = nullptr;
+  bool has_thread_ = false;
+};
 
 }  // namespace
 
 void RunWithPrivateDescriptors(int device, const std::function<void()>& function) {
-  RunOnNewThread([&] {
-    if (KeepOnlyDevice(device) && device >= 0) {
-      const long clone = syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR);
-      if (syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &device) == 0) syscall(SYS_dup3, clone, device, 0);
-    }
-    function();
-  });
+  if (device < 0) {
+    StartThread([&] {
+      KeepOnlyDevice(device);
+      function();
+    }).join();
+    return;
+  }
+  thread_local std::shared_ptr<CallSlot> last_slot;
+  if (!last_slot || last_slot->device() != device) last_slot = std::make_shared<CallSlot>(device);
+  if (last_slot->Submit(function)) {
+    StartThread([slot = last_slot] {
+      KeepOnlyCloneOfDevice(slot->device());
+      slot->RunCalls();
+    }).detach();
+  }
+  last_slot->WaitForCompletion();
 }
 
 }  // namespace rowan

@@ -8,8 +8,9 @@
 
 namespace rowan {
 
-// Runs `function` on a new thread, and waits for it. Apart from the standard streams, that thread has only the
-// descriptor `device`, which there refers to a clone of the FUSE device. A negative `device` means none.
+// Runs `function` on another thread, and waits for it. Apart from the standard streams, that thread has only the
+// descriptor `device`, which there refers to a clone of the FUSE device. Later calls may reuse such a thread.
+// With a negative `device`, the thread is new and has no further descriptor.
 void RunWithPrivateDescriptors(int device, const std::function<void()>& function);
 
 }  // namespace rowan
