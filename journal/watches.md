@@ -119,15 +119,44 @@ All real runs shared 32 cores with a load average of 140 to 240, so only the cou
 
 The first four rows compare two builds on the same machine within minutes. The others' left column is from a quieter machine.
 
+### Slow hosts
+
+Three mounts and their cluster shared two cores with 16 or 32 busy loops for 25 s, on a machine with a load average of 50 to 160. Six writers overwrote and extended six
+files, and six readers compared `sendfile` and loads with the last acknowledged write.
+
+| Late reads | Before | After |
+|---|---|---|
+| 16 loops | 374 of 22,314; 378 of 20,038 | 0 of 25,532; 0 of 18,990 |
+| 32 loops | 962 of 17,590 | 0 of 23,566 |
+| Reverts of 300 mapped files, on a mount that runs for 4 ms in every 154 | 6 of 6 | 2 of 6, then 0 of 6 |
+
+The first version still failed the last row. A trace of the gateway showed no renewal for 0.9 s while the mount started its updates. So a turn of the loop now starts at most 8,
+and a renewal also extends a revocation that it has crossed. The two were not measured singly.
+
+Writers now pay for a slow reader: the tests with 2,000 rewrites beside four `sendfile` loops took 152 s instead of 62 s at a load average of 150.
+
+### 1,000 mounts on one idle machine of 32 cores
+
+Three runs each, before the reuse of the notification thread.
+
+| | Before the changes for slow and idle hosts | After |
+|---|---|---|
+| Requests per idle host and second | 6.0 | 3.0 |
+| Append p50, 100 watchers, ms | 4.8, 5.0, 5.1 | 5.6, 4.8, 5.2 |
+| Append p50, 1,000 watchers on one gateway thread, ms | 119, 120, 125 | 139, 133, 142 |
+| The same on 8 gateways, ms | 135, 125, 129 | 132, 144, 135 |
+
+A wrong guess: that the gateway was the limit. Eight were no faster, so the limit is what the mounts share. Each notice cost a mount about 0.6 ms of CPU time,
+because its notification created a thread and cloned the FUSE device, which takes locks of the whole kernel. That thread now stays for 1 s. On a busy machine, with 50 and 200
+watchers, a notice then cost 284 and 363 µs instead of 492 and 637. The loop cannot send the notification itself, because a page that it locks may be waiting for the loop.
+
 ## What is left
 
-- **An append with 1,000 watchers on one gateway has not been shown to take 20 ms.** At load averages of up to 240 and 274 it took 702 and 596 ms,
-  against 19 and 62 ms with 100 and 400 watchers in the second run. The gateway got half a core and needed about 70 µs per request, so the 5,000
-  renewals per second alone took most of its time. Calculated from 0.4's 28 µs per request on a quiet machine, one request per watcher is 28 ms.
-  On the farm a gateway has about 53 of them.
-- **A writer still waits for every reader of a growing file,** so a host that dies each second stalls it for about 70% of the time (73% measured).
+- **An append with 1,000 watchers misses its goal of 20 ms.** It took 133 to 142 ms, and the reuse of the notification thread has not been timed at that size.
+  One gateway thread needs 37 µs per watcher, mostly in the kernel's TCP stack, and so at least 37 ms. On the farm a gateway has about 53 watchers, and each has its own machine.
+- **A writer still waits for every reader of a growing file,** so a host that dies each second stalls it for about 70% of the time (73% and 70% measured).
   A reader's kernel answers `copy_file_range` and asynchronous reads from its own size, so none can be left out. An overwrite within the size
   could skip hosts without cached pages, if a host upgraded its watch before its first page read; that is not built. Giving up on a silent host
   before its leases expire is unsafe: after its pause it would take a lock and trust its watch.
-- **An idle host with open files sends 2.9 requests per second.** It must renew more often than every 0.64 s, or it would notice a silent gateway later.
+- **An idle host with open files sends 3 requests per second.** It must renew more often than every 0.64 s, or it would notice a silent gateway later.
 - A file that is closed and never changes keeps its watch until an eviction, as it keeps its leases.
