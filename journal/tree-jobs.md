@@ -47,3 +47,24 @@ hard links can be leased again. The entry has a checksum of those inodes, and do
 The walk is breadth-first, with its queue in rows. A depth-first one needs no rows, but discards the rest of a page at each subdirectory.
 
 A mount's user can put any inode number into the ioctl. So the shard, and not the command, checks the search permission from the mounted directory to the source.
+
+## The speed of a copy
+
+The goal was 100,000 files per second. With the loop idle for half of the time, that is 5 µs per file, in which a file needs three records and three index rows.
+It was missed. These are the leader's loop for 100,000 files of 100 bytes, twice each, on a machine with two to five runnable processes per core:
+
+| Version | µs per file |
+|---|---|
+| Entries sorted by inode, and written through `ExtentEditor` and the record cache | 46, 54 |
+| Chunks, entries and xattrs written straight to the store | 23, 23 |
+
+The guess was that reading the source would dominate, so the sorted batches came first; the version without them was never timed. But 38% of the profile was
+`ChunkHistory::FindPredecessor`, which seeks in the history for each new chunk that names an old object, on the loop. A new inode has no history. The second row also had a lower load.
+
+What is left is spread out: 18% is CPU cache misses in the record cache's index, 18% the dry run, and 10% the system calls of a step. `RecordCache::Prefetch` could hide
+some of the first. The goal needs records that are inherited instead of written, or a larger share of an idle loop. A large file costs one record for each 256 KiB.
+
+## A failure
+
+A clone inherits an unlinked inode without its row in the table of unlinks. Linking the hidden directory again removed that row regardless, and `fsck` then reported
+the count below zero as damage. The model test has no clones, and missed it.
