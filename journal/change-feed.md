@@ -24,4 +24,11 @@ The options were reasoned about, and only the bold ones were built.
 A cursor has the volume's id and a version besides the index. Indexes repeat in a new volume of the same name, and after a cluster is restored from a backup. Versions do not,
 because they jump under each new leader, so the check that protects a host's floor also exposes such a cursor.
 
+The first version reported a close only under a file's newest name, so `--path` missed a rewrite after `cp -al`. Now each recorded name has an event, and any other is a gap.
+
 A transaction's paths are stored below its root, because that can be renamed before the commit.
+
+## Cost
+
+The leader's CPU time per imported file, each with two events, on a machine with three runnable processes per core. Four alternating imports of 20,000 files took
+31.0, 29.5, 25.0 and 34.0 µs without a reader, and 28.0, 32.0, 27.0 and 27.5 µs with one, so the cost is below that noise. The render wave was not measured with a reader.

@@ -210,7 +210,11 @@ OperationResult ApplyOperation(const OperationContext& context, const SetAttribu
                                      ? context.time
                                      : operation.modification_time.value_or(attributes.modification_time);
   AuditAttributeChanges(context, operation, previous, inode->value);
-  if (operation.closes_file && FinishFile(context, inode->value)) RecordClose(context, inode->value);
+  const bool is_closed = operation.closes_file && FinishFile(context, inode->value);
+  // No close follows a truncation by path.
+  if (is_closed || (attributes.size != previous.size && !operation.is_open_for_writing)) {
+    RecordClose(context, inode->value);
+  }
   context.SaveChanged(*inode);
   return MakeResult(*inode);
 }

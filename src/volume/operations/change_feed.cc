@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxPathBytes = 16 * kKiB;
 // What an event counts for besides its strings.
 constexpr uint64_t kFixedEventBytes = 48;
+// The path of a branch's gap that covers the whole volume. No path below a root ends with a slash.
+constexpr const char* kOutsideBranchPath = "/";
 constexpr size_t kMaxPageBytes = 256 * kKiB;
 constexpr size_t kMaxPageEvents = 1024;
 
@@ -132,16 +134,23 @@ void RecordLinkEvent(const OperationContext& context, ChangeKind kind, const Ino
 
 void RecordClose(const OperationContext& context, const Inode& file) {
   if (!IsRecordingChanges(context.volume) || !IsLinked(&file)) return;
-  const std::optional<LinkName> link = FindLinkName(context.volume, file);
-  std::optional<std::string> path = link ? BuildPath(context, link->parent, link->name) : std::nullopt;
-  // A file whose only name is in a removed tree has had its last event.
-  if (!path && link && file.attributes.link_count == 1 && !context.branch) return;
-  if (!path) return RecordGap(context, "a file with hard links was written, and its names are unknown");
-  AppendEvent(context, {.kind = ChangeKind::kClose, .path = *std::move(path), .is_unfinished = !file.writers.empty()});
+  const std::vector<LinkName> links = ListLinkNames(context.volume, file);
+  bool has_unknown_name = links.size() < file.attributes.link_count;
+  for (const LinkName& link : links) {
+    std::optional<std::string> path = BuildPath(context, link.parent, link.name);
+    // Outside a branch, such a name is in a removed tree, and has had its last event.
+    has_unknown_name |= !path && context.branch;
+    if (!path) continue;
+    AppendEvent(context,
+                {.kind = ChangeKind::kClose, .path = *std::move(path), .is_unfinished = !file.writers.empty()});
+  }
+  if (has_unknown_name) RecordGap(context, "a file with hard links was written, and not all its names are known");
 }
 
 void RecordGap(const OperationContext& context, std::string reason) {
-  if (IsRecordingChanges(context.volume)) AppendEvent(context, MakeGap("", std::move(reason)));
+  if (IsRecordingChanges(context.volume)) {
+    AppendEvent(context, MakeGap(context.branch ? kOutsideBranchPath : "", std::move(reason)));
+  }
 }
 
 void ReserveBranchEvents(const OperationContext& context, BranchTag tag) {
@@ -174,7 +183,7 @@ bool MoveBranchEvents(LiveVolume& volume, TransactionId transaction, size_t max_
     if (max_count-- == 0) return false;
     const Key key = MakeBranchEventKey(volume, transaction, index - reserved.first_index);
     ChangeEvent event = LoadStored<ChangeEvent>(volume.store(), key).value_or(MakeGap("", "an event has been lost"));
-    event.path.insert(0, reserved.root_path);
+    event.path = event.path == kOutsideBranchPath ? "" : reserved.root_path + event.path;
     if (!event.target_path.empty()) event.target_path.insert(0, reserved.root_path);
     event.version = reserved.version;
     event.time = reserved.time;

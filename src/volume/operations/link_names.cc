@@ -26,6 +26,15 @@ void KeepEarlierLink(const OperationContext& context, Inode& inode) {
   links.resize(std::min(links.size(), kMaxEarlierLinkCount));
 }
 
+std::vector<LinkName> ListLinkNames(LiveVolume& volume, const Inode& file) {
+  std::vector<LinkName> links = file.earlier_links;
+  LinkName latest{file.parent, file.name};
+  std::erase(links, latest);
+  links.push_back(std::move(latest));
+  std::erase_if(links, [&](const LinkName& link) { return !LeadsToInode(volume, link, file.id()); });
+  return links;
+}
+
 std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode) {
   const LinkName latest{inode.parent, inode.name};
   if (inode.IsDirectory() || LeadsToInode(volume, latest, inode.id())) return latest;

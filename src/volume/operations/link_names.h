@@ -12,6 +12,8 @@ namespace rowan::volume {
 void KeepEarlierLink(const OperationContext& context, Inode& inode);
 // Returns the most recent of the recorded links that still lead to `inode`.
 std::optional<LinkName> FindLinkName(LiveVolume& volume, const Inode& inode);
+// Returns all of them for a file, each once, the oldest first.
+std::vector<LinkName> ListLinkNames(LiveVolume& volume, const Inode& file);
 // If the most recent link of `file` is gone, replaces it with that one. Returns true if so; the caller then saves
 // `file`.
 bool UseRemainingLink(LiveVolume& volume, Inode& file);

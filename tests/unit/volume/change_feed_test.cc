@@ -73,6 +73,32 @@ TEST_F(ChangeFeedTest, EachCommittedChangeHasOneEvent) {
   EXPECT_THAT(ReadEvents(), ElementsAre("create /copy tree", "remove /shot tree"));
 }
 
+TEST_F(ChangeFeedTest, WriteIsReportedUnderEveryName) {
+  const InodeId asset = MakeDirectory(kRootInode, "asset");
+  const InodeId file = Create("tile", S_IFREG, asset);
+  ASSERT_TRUE(Mutate(CreateLink{file, kRootInode, "backup"}).ok());
+  KeepFeed();
+  const auto rewrite = [&](InodeId inode) {
+    Write(inode, 0, 10);
+    ASSERT_TRUE(Mutate(CloseFile{inode}).ok());
+  };
+  rewrite(file);
+  EXPECT_THAT(ReadEvents(), ElementsAre("close /asset/tile", "close /backup"));
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(Mutate(SetAttributes{.inode = file, .size = 3}).ok());
+  EXPECT_THAT(ReadEvents("/asset"), ElementsAre("close /asset/tile"));
+
+  const TestTransaction transaction = Begin(*this, {asset});
+  rewrite(transaction.Map(file));
+  ASSERT_THAT(rowan::Commit(*this, transaction), IsEmpty());
+  DeleteEndedBranches(*this);
+  EXPECT_THAT(ReadEvents(), ElementsAre("close /asset/tile", "gap /"));
+
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(Mutate(CreateLink{file, asset, std::to_string(index)}).ok());
+  ReadEvents();
+  rewrite(file);
+  EXPECT_THAT(ReadEvents("/asset/8"), ElementsAre("gap /"));
+}
+
 TEST_F(ChangeFeedTest, PathSelectsWhatAffectsIt) {
   KeepFeed();
   const InodeId show = MakeDirectory(kRootInode, "show");
