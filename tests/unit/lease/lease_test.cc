@@ -106,10 +106,10 @@ TEST_F(LeaseTest, ChangeWaitsOutTheTermOfAnUnreachableClient) {
 }
 
 TEST_F(LeaseTest, HolderWithTooManyKeysLosesFewOfThemAndDelaysNoOtherChange) {
-  constexpr uint64_t kFirstKey = 100;
+  constexpr uint64_t kFirstKey = 101;  // An even key would be that of a granted tree.
   std::vector<LeaseTicket> tickets;
   for (uint64_t index = 0; index <= kDefaultMaxLeaseCount / 4; ++index) {
-    tickets.push_back(AcquireLease(LeaseKey(kFirstKey + index)));
+    tickets.push_back(AcquireLease(LeaseKey(kFirstKey + 2 * index)));
   }
   EXPECT_FALSE(client_.Holds(tickets.back()));
   EXPECT_EQ(MeasureChangeDelay(kOtherKey), 0ms);
