@@ -124,6 +124,32 @@ def test_commands_have_the_permissions_of_the_caller(mounts):
     assert os.listdir(home) == ["shot"]
 
 
+@requires_root
+def test_read_only_bind_mount_refuses_changes(mounts, tmp_path):
+    shot = create_shot(mounts[0] / "shot")
+    subprocess.run(["mount", "--bind", "-o", "ro", mounts[0], tmp_path], check=True)
+    try:
+        check_tree("usage", tmp_path / "shot")
+        for arguments in (["remove", "shot", "--yes"], ["copy", "shot", "copy"], ["quota", "shot", "1G"]):
+            assert "read-only" in run_tree(*arguments, cwd=tmp_path).stderr.lower()
+    finally:
+        subprocess.run(["umount", tmp_path], check=True)
+    assert os.listdir(mounts[0]) == ["shot"] and read_tree(shot) == SHOT
+
+
+@requires_root
+def test_removal_refuses_a_mount_point_and_root_without_capabilities(mounts):
+    shot = create_shot(mounts[0] / "shot")
+    command = ["setpriv", "--bounding-set", "-all", ROWAN_BINARY, "tree", "remove", shot, "--yes"]
+    assert "CAP_DAC_OVERRIDE" in subprocess.run(command, capture_output=True, text=True).stderr
+    subprocess.run(["mount", "--bind", "-o", "ro", shot / "renders", shot / "renders"], check=True)
+    try:
+        assert "is a mount point" in run_tree("remove", shot, "--yes").stderr
+    finally:
+        subprocess.run(["umount", shot / "renders"], check=True)
+    assert read_tree(shot) == SHOT
+
+
 def test_feed_continues_from_a_cursor_under_a_grant(shots_cluster):
     config = issue_grant(shots_cluster)
     root = shots_cluster.mount("shots").path

@@ -11,7 +11,9 @@
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/tree/tree_directory.h"
+#include "client/jobs/mount_table.h"
 #include "fuse/immutable/snapshot_file_system.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
@@ -126,7 +128,21 @@ Result<TreeJobStatus> RunJob(TreeDirectory& directory, BeginCall begin) {
   }
 }
 
+// `rm -r` fails at a mount point, of which the shard knows nothing.
+Status CheckForMountPoints(const std::string& path) {
+  std::error_code error;
+  const std::string prefix = std::filesystem::canonical(path, error).string() + '/';
+  if (error) return {};  // Opening it reports that.
+  for (const MountEntry& mount : ParseMountTable(ReadProcessFile(getpid(), "mountinfo"))) {
+    if ((mount.mount_point + '/').starts_with(prefix)) {
+      return MakeError(ErrorCode::kBusy, "{:?} is a mount point", mount.mount_point);
+    }
+  }
+  return {};
+}
+
 Status RemoveTreeAtPath(const GlobalOptions& options, const RemoveArguments& arguments) {
+  if (!arguments.path.volume) ROWAN_RETURN_IF_ERROR(CheckForMountPoints(arguments.path.path));
   ROWAN_ASSIGN_OR_RETURN(const TreeEntry entry, OpenEntry(options, arguments.path));
   ROWAN_ASSIGN_OR_RETURN(const auto root, TreeDirectory::Open(options, arguments.path, TreeAccess::kRead));
   ROWAN_ASSIGN_OR_RETURN(const TreeDirectoryId identity, root->Call(IdentifyCall()));

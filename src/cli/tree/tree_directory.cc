@@ -1,6 +1,7 @@
 #include "cli/tree/tree_directory.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include <cerrno>
 
@@ -28,6 +29,7 @@ class MountedDirectory final : public TreeDirectory {
 
  private:
   Result<TreeReply> SendCall(TreeCall call) override {
+    if (ChangesVolume(call)) fremovexattr(descriptor_.get(), kWriteProbeXattrName);
     TransactionBuffer buffer = EncodeBuffer(call);
     if (ioctl(descriptor_.get(), kTreeIoctl, &buffer) == 0) {
       ROWAN_ASSIGN_OR_RETURN(TreeOutcome outcome, DecodeBuffer<TreeOutcome>(buffer));

@@ -109,7 +109,14 @@ void RoutingFileSystem::StartTreeCall(fuse_req_t request, fuse_ino_t node, const
     return;
   }
   const bool is_change = ChangesVolume(*call);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const fuse_ino_t* const probed_node = write_probes_.Find(thread_id);
+  if (is_change && (probed_node == nullptr || *probed_node != node)) {
+    fuse_reply_err(request, EROFS);
+    return;
+  }
   if (SelectOwner(request, node, is_change ? Use::kChange : Use::kRead) == nullptr) return;
+  write_probes_.Erase(thread_id);
   connection_.StartHandler(request, is_change ? RequestKind::kMutation : RequestKind::kQuery,
                            AnswerTreeCall(request, connection_.inspector(), *volume->attachment.client,
                                           volume->state.mounted_directory, InodeId(node), *std::move(call)));
@@ -189,7 +196,6 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
                                .readdir = Forward<&FileSystem::ReadEntries<false>, kRead>,
                                .statfs = Forward<&FileSystem::GetUsage, kInspection>,
                                .listxattr = Forward<&FileSystem::ListXattrs, kInspection>,
-                               .removexattr = Forward<&LiveFileSystem::RemoveXattr, kChange>,
                                .create = ForwardCreation,
                                .getlk = Forward<&FileSystem::TestRangeLock, kRead>,
                                .setlk = Forward<&FileSystem::SetRangeLock, kHandleChange>,
@@ -232,6 +238,13 @@ void RoutingFileSystem::AddIrregularOperations(fuse_lowlevel_ops& operations) {
   };
   operations.setxattr = [](fuse_req_t request, auto node, const char* name, const char* value, size_t size, int flags) {
     Forward<&LiveFileSystem::WriteXattr, kChange>(request, node, name, std::string(value, size), flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    if (name != std::string_view(kWriteProbeXattrName)) {
+      return Forward<&LiveFileSystem::RemoveXattr, kChange>(request, node, name);
+    }
+    FromRequest(request).write_probes_.Insert(fuse_req_ctx(request)->pid, node);
+    fuse_reply_err(request, ENODATA);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t size, auto... arguments) {
     Forward<&LiveFileSystem::RunWrite, kDataChange>(request, node, Buffer::Copy({data, size}), arguments...);

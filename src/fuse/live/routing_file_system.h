@@ -6,6 +6,7 @@
 // of its volume, and only its owner and root may enter it.
 #pragma once
 
+#include "base/lru_cache.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "fuse/live/deferred_calls.h"
 #include "fuse/live/volume_list_file_system.h"
@@ -88,6 +89,7 @@ class RoutingFileSystem final : public MountedFileSystem {
   VolumeTable volumes_;
   VolumeListFileSystem volume_list_;
   DeferredCalls deferred_calls_{connection_};
+  LruCache<pid_t, fuse_ino_t> write_probes_{/*capacity=*/1024};  // See kWriteProbeXattrName.
 };
 
 }  // namespace rowan
