@@ -73,3 +73,9 @@ many packets at 65% of the load as at 100%, so they are saturated at either, and
 Afterwards every block was compared with the 1,080,304 acknowledged writes, and none was lost. Then all servers lost power under 100,000 operations
 per second, and restarted without that rack and one meta server. They served about 2 s later, and none of 362,242 acknowledged writes was lost. The
 oldest requests waited for 10 s more, while the backlog was served.
+
+## The second run
+
+The question for the same cluster: what do the smaller guesses, the reused disk cache batches, the site's three loops, the saved validations and
+the commit pipeline gain where the hosts' and servers' cores are the limit? What is the latency of the load on that network when it is idle,
+and how long does it stall when two of five racks are cut off?
