@@ -65,7 +65,14 @@ def test_no_request_overtakes_the_close_that_ends_a_flock(shots_cluster):
     assert sorted(os.listdir(client.path)) == ["lock", "texture"]
 
 
-def test_single_busy_caller_gets_its_own_replies(shots_cluster):
+def test_single_busy_caller_gets_its_own_replies_and_leaves_no_thread_at_idle_priority(shots_cluster):
+    def list_policies():
+        policies = set()
+        for thread_id in os.listdir(f"/proc/{client.get_pid()}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                policies.add(os.sched_getscheduler(int(thread_id)))
+        return policies
+
     client = shots_cluster.mount("shots")
     for size in range(8):
         (client.path / str(size)).write_bytes(b"x" * size)
@@ -73,6 +80,7 @@ def test_single_busy_caller_gets_its_own_replies(shots_cluster):
         client.kill_server()
         for index in range(1000):
             assert (client.path / str(index % 8)).stat().st_size == index % 8
+    wait_until(lambda: list_policies() <= {os.SCHED_OTHER, os.sched_getscheduler(0)}, "the reply thread has stopped")
 
 
 def test_mounts_serve_without_polling(cluster, fuse):

@@ -162,6 +162,7 @@ void DeviceThreads::WriteRemainingReplies() {
 
 void DeviceThreads::Stop() {
   JoinThreads();
+  colocated_writer_.Shutdown();
   loop_reading_.Cancel();
   WriteRemainingReplies();
   DispatchRequests();
@@ -333,6 +334,7 @@ bool DeviceThreads::ShouldQueueReply(size_t reply_bytes, size_t other_request_co
 void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data,
                               size_t other_request_count) {
   const size_t reply_bytes = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
+  if (other_request_count < kMinOtherRequestCount && colocated_writer_.TryWriteReply(request, parts)) return;
   const bool is_cheap_to_keep = !data.empty() || reply_bytes <= kMaxCopiedReplyBytes;
   if (!is_cheap_to_keep || !ShouldQueueReply(reply_bytes, other_request_count)) return WriteReply(request, parts);
   Reply reply{.request = &request, .data = std::move(data)};

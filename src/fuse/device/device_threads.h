@@ -23,6 +23,7 @@
 #include <thread>
 
 #include "base/buffer.h"
+#include "fuse/device/colocated_writer.h"
 #include "fuse/device/request_slots.h"
 #include "runtime/cross_loop.h"
 #include "runtime/posix_runtime.h"
@@ -142,6 +143,7 @@ class DeviceThreads {
   size_t window_reply_count_ = 0;
   std::atomic<size_t> required_count_ = 0;
   std::atomic<TimePoint> requirement_end_time_;
+  ColocatedWriter colocated_writer_{runtime_, device_, slots_};
   TaskGroup loop_reading_;
   CallReceiver<DeviceThreads> receiver_{runtime_, *this};
 };
