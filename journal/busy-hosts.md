@@ -81,3 +81,9 @@ Microseconds per call of `dd` over 100 MiB with `--write-back`, including the fi
 The second row misses the target of 1.3, and is not explained. In its rounds `ls -lR`, which does not depend on the pages, was also 1.5 times slower
 with 256. The last two rows show that the scheduler's choice of cores changes a write's time fivefold. They also tested two guesses, which both failed. No caller was
 still running at the look, which would cost the hop to a worker. And only 5 of 275,000 looks waited in the kernel for more than 300 µs.
+
+## Replies from the caller's core, restored for idle machines
+
+A default mount cannot send fewer requests, and an artist's workstation is mostly idle. So the writer is back, but runs only while at most half of the cores are in use.
+On an idle 32-core VM, one run each, `ls -l` of 2,000 frames took 0.80 s with it and 1.74 s without. Python with 100 search paths took 6.7 s, against 11.9 s for the build before
+these changes. The busy host was not measured again.

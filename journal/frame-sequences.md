@@ -14,3 +14,5 @@ A player reads one frame after the other. Each began with a lookup and a read-ah
 
 The first version took the width of the number only from a leading zero, and so lost a sequence that went down from 1000 to 0999.
 In a wave whose tasks run in step, a compositor looks up a frame that does not exist yet for a third of its frames.
+
+On an idle machine, 50 frames of 13 MB took 0.91 s before and 0.60 s after, and 1.05 s on MooseFS (one run each).

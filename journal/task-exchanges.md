@@ -20,6 +20,9 @@ root, and one output directory. The machine was busy, so only counts are given.
 A host that opens the same version again makes no exchange, and its gateway answers the lookups of its other hosts. The FUSE requests, about 125 with the
 compositor, are fixed by the kernel while it caches nothing. With root squash a host got no lease with any result; it now gets those that it could ask for.
 
+On one idle machine, where an exchange is cheap and the disk is the limit, the wave went from 114.5 to 114.0 tasks/s, and with `--write-back` from 141 to 151
+(one run of 5 s each, all changes together). The gain between machines was not measured.
+
 ## The changes
 
 **A finished file is leased whole.** That began at 512 KiB, and never under a name that had just been revoked. The guess had been that a lease on such a

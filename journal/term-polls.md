@@ -24,3 +24,17 @@ long as the leader, after which the next poll starts with another follower. A la
 price is the wait for one given follower instead of the faster of two.
 
 The safeguard removal `term-poll` counts every follower that answers, whatever its term.
+
+## A regression that did not repeat
+
+One comparison had cold reads of small files at 0.73 of 0.4 with 16 processes, and the poll of one follower was suspected. It is not on that path: every answer
+there is leased, and so takes the leader's round. CPU time, context switches and system calls were also alike. That workload lasts 50 ms. Files per second on an idle VM:
+
+| | One process | 16 |
+|---|---|---|
+| 0.4, eight runs | 1,592 to 2,019 | 4,779 to 5,719 |
+| 0.5, five runs | 1,613, 2,355, 2,088, 1,630, 2,024 | 2,679, 5,231, 4,910, 5,333, 4,726 |
+| With [a task's leases](task-exchanges.md) | 2,220, 2,754, 2,759, 1,670, 1,432 | 4,154, 5,546, 4,714, 5,248, 4,085 |
+| `tools/benchmark.py --only file`, once: 0.4; that build | 2,122; 2,322 | 4,517; 4,974 |
+
+The medians with 16 are 0.95 and 0.91 of 0.4's, inside a spread that also contains 0.73. No cause of a smaller loss was found.
