@@ -64,6 +64,21 @@ neither waits for a thread nor starts one. A value that it has read is valid unt
 | Queries of 2 million files, uniform, `cache_size` 200 MiB | | 314,000*, on 9.7 cores |
 | 120,000 queries and 20,000 mutations offered in batches of 8 and 2 | | All; p50 2.4 and 2.0 ms, p99 24 and 16 ms* |
 
+The build with all changes, and with directory accounts, ran on another such machine. From its second run on, other guests took 1.5 to 3.7 cores.
+Each row is one run. In the first, RocksDB's compaction and a follower were also 1.5 times as slow as above, so it does not show whether the machine or the
+accounts cost the difference. The earlier build was not run beside it.
+
+| Load | Result |
+|---|---|
+| Mutations; then both | 104,000; 711,000 queries and 68,000 mutations |
+| The same with `max_workers = 12`, while 3.7 cores were taken | 78,000; 310,000 and 31,000 |
+| `--kill-leader` at 70% and 40% of the peak, both of which saturated it | The longest validation took 0.85 and 0.83 s, and the longest commit 1.01 and 1.03 s |
+| 125 single commits per second, p50 | 0.9 ms, against 1.1 before these changes |
+| 4 KiB writes alone through 8 gateways and 5 stores, on a new cluster | 74,000 per second, against 64,000 on 0.4. So the earlier ratio of 0.85, from 3 s after an overload, was not reproduced. |
+| Then ten reads per write | 131,000 operations per second at 58 µs of server CPU time, against 254,000 at 43 µs on 0.4. The cause is unknown. On a busy machine with 2 gateways it was 37 against 42 µs. |
+
+Under TSan, the benchmark with lease holders and snapshots had no report and no wrong answer.
+
 Moving the links costs CPU time in all. With batches of 1 mutation and 6 queries on a machine with twice as many runnable threads as cores, the shard's loop
 fell from 0.67 to 0.25 cores, but the query loops took 0.77, and the median latency rose from 23 to 28 ms, because each hop waited for a core (one run each).
 
