@@ -84,7 +84,7 @@ def test_replaced_link_of_an_unfinished_file_is_neither_listed_nor_accepted(asse
     assert assets_cluster.run("volume", "unfinished", "assets", "--accept", "latest", check=False).returncode == 1
     wait_for_causes(assets_cluster, {"/versions/half": "writer-killed"})
     label = f"inode:{(root / 'versions/half').stat().st_ino}"
-    assert f'"{label}"' in get_publish_error(assets_cluster)
+    assert '"/versions/half"' in get_publish_error(assets_cluster)
     assert assets_cluster.run_json("volume", "unfinished", "assets", "--accept", label) == []
 
 

@@ -9,4 +9,5 @@ name to reach the directory at which it starts.
 **No fix** short of giving attributes no timeout, which is the default: a FUSE reply has only a relative timeout.
 
 **Test.** `test_starved_caller_of_a_paused_mount_sees_a_change_of_its_directory` is an expected failure, and passes without `--kernel-cache`.
-A real-time loop takes the caller's CPU from the reply until the lease has expired. That would starve other tests, so it needs `ROWAN_LONG_FAULTS=1`.
+A real-time loop takes the caller's CPU from the reply until the lease has expired. That would starve other tests, so it runs only by its path,
+`tests/integration/check_starved_callers.py`.

@@ -1,4 +1,7 @@
-"""Callers that get no CPU time between a mount's reply and its effect in the kernel."""
+"""Callers that get no CPU time between a mount's reply and its effect in the kernel.
+
+A real-time loop would starve other tests, so pytest runs this file only if it is named.
+"""
 
 import os
 import subprocess
@@ -21,7 +24,6 @@ print([os.fstat(descriptor).st_mode & 0o777 for _ in range(2)][1])
 
 
 @requires_root
-@pytest.mark.skipif(os.environ.get("ROWAN_LONG_FAULTS") != "1", reason="its real-time loop starves other tests")
 @pytest.mark.xfail(reason="kernel-cache-start: a timeout starts when the caller runs", raises=AssertionError)
 def test_starved_caller_of_a_paused_mount_sees_a_change_of_its_directory(shots_cluster):
     writer, reader = shots_cluster.mount("shots"), shots_cluster.mount("shots", "--kernel-cache")
