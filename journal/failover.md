@@ -115,7 +115,7 @@ $load --rate=RATE --warmup=1 --duration=15 --start-at=T   # once per fault: SIGK
 ```
 
 Commit `84586b5` ran on an otherwise idle VM with 32 AMD EPYC vCPUs and one disk; the host took 1.2 to 3.7 steal cores.
-The cluster and the 4 KiB mix are those of [Peak load](performance.md#peak-load), without mounts or NBD. Each of three runs
+The cluster and the 4 KiB mix are those of [Peak load](../docs/performance.md#peak-load), without mounts or NBD. Each of three runs
 used a new cluster for the six faults in random order, and then for the load without a fault. The peaks were
 369k / 412k / 394k operations per second, so the rates were 258k / 288k / 276k. The node stayed down for the remaining 11 s
 of the load, and the cluster was healthy again before the next load. Its return was not observed.

@@ -79,3 +79,52 @@ oldest requests waited for 10 s more, while the backlog was served.
 The question for the same cluster: what do the smaller guesses, the reused disk cache batches, the site's three loops, the saved validations and
 the commit pipeline gain where the hosts' and servers' cores are the limit? What is the latency of the load on that network when it is idle,
 and how long does it stall when two of five racks are cut off?
+
+## Commit 8a54be9e
+
+The same commands ran on another set of machines, whose tunnel cost 4.7 and 5.7 ms per MB instead of 8.0 and 6.9. So part of each gain in time is
+theirs, and the runs do not divide the rest by change. The counts of packets and bytes do not depend on them. No run had a wrong answer or an error.
+
+| | Default mounts, with one site down | `--write-back`, under `rowan-exec` |
+|---|---|---|
+| Verified tasks; per second until the last has ended | 4,693; 71 | 5,055; 111 |
+| 90% of the tasks are verified, s | 38 | 37 |
+| The limit, counted as above, s | 8.0 | 9.8 |
+| **Time over the limit** | **4.8** | **3.7** |
+| Per task: the hosts' CPU time, ms; packets; MB received | 886; 1,682; 30 | 745; 1,632; 27 |
+| Sites' bytes per distinct byte; in the first run | 1.14; 1.19 | 1.06; 1.22 |
+| Hosts: computing, sending, waiting for I/O, idle, stolen, % | 66, 14, 8, 1, 11 | 55, 20, 7, 1, 17 |
+
+| End of a phase of the first task, default mounts, s | Half of the machines | 90% | Last | Tail |
+|---|---|---|---|---|
+| Both mounts | 2.9 | 3.3 | 3.5 | 0.2 |
+| Small files | 4.0 | 5.0 | 12.0 | 7.0 |
+| Texture headers: the cold start | 4.7 | 5.8 | 13.6 | 7.8 |
+| Tiles | 14.6 | 17.1 | 62.4 | 45.3 |
+| Frame | 16.9 | 18.9 | 65.4 | 46.5 |
+| Compositor | 17.2 | 19.5 | 66.4 | 46.9 |
+
+The last machines had lost 38% of their CPU time on average, and up to 51%. That does not explain all of a tail of 47 s, and the rest is not traced. It
+halves the default wave's rate: from 10 to 40 s, 149 tasks ended per second.
+
+The release was staged in 3.4 s, and all hosts resolved it within 1.12 s. Small tasks in one directory made 1,044 per second, with a create at 235 ms
+instead of 94. A meta server lost 53% of its CPU time in that run, against 30%, so it does not show whether the change or the machines did that.
+
+| Load | Operations per second | Reads: p50, p99, ms | Writes | Packets per second from a machine of stores and gateways |
+|---|---|---|---|---|
+| Open loop | 5,000 | 7, 38 | 12, 41 | 2,300 |
+| | 50,000 | 16, 66 | 16, 62 | 11,500 |
+| | 150,000 | 28, 101 | 29, 105 | 23,700 |
+| Closed loop | 392,000 | 73, 285 | 82, 294 | 31,200 |
+
+Those machines lost 6% of their CPU time instead of 17%. At 150,000 the gateways got 19,000 probes instead of 172,000, and the p99 is within three times
+the idle one. With the leader's rack and another cut off at 100,000, the longest request took 1.7 s, and none of 263,240 acknowledged writes was lost.
+
+## What stands in the way
+
+| Limit | Measurement | Next change |
+|---|---|---|
+| The hosts' cores | The release mounts take 31 to 39% of them, and idle time is 1%. A cold task sends about 2,400 requests to its release mount, of which 1,000 look up `current`. | Pin jobs. Remove wake-ups and page faults per miss. |
+| Packets of the small operations | A gateway sends 1.3 messages per operation, of which 0.9 is the reply. A session has 94 operations per second, so its replies cannot share a message. | More cores for the gateways than this test bed has |
+| The leader of a busy directory | 1.6 commits per entry, and a create of 94 to 235 ms where a commit takes 24 | Measure the hosts' floor flushes, whose disks are saturated. That they are the cause is a guess. |
+| A backlog after an outage | It seems to stay at the gateway that received it, while others are idle | Let a waiting request move |

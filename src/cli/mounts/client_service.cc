@@ -143,7 +143,7 @@ class ClientRunner {
 
 void ClientServiceArguments::Declare(Command& command, NodeKind server_kind) {
   const std::string_view server = GetNodeKindName(server_kind);
-  command.AddParameter(fmt::format("--{} NAME", server), preferred_server, "The first choice (default: a random one)");
+  command.AddParameter(fmt::format("--{} NAME", server), preferred_server, "The first choice (default: automatic)");
   command.AddFlag("--no-failover", refuses_failover, fmt::format("Never use another {}", server));
   command.AddParameter("--io-timeout SECONDS", io_timeout, "How long to retry before EIO (default 60; 0 is forever)");
   command.AddFlag("--no-leases", refuses_leases,
