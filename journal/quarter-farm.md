@@ -109,6 +109,7 @@ halves the default wave's rate: from 10 to 40 s, 149 tasks ended per second.
 
 The release was staged in 3.4 s, and all hosts resolved it within 1.12 s. Small tasks in one directory made 1,044 per second, with a create at 235 ms
 instead of 94. A meta server lost 53% of its CPU time in that run, against 30%, so it does not show whether the change or the machines did that.
+The leader's quorum round took 37 ms instead of 5, and 85% of the commits came through query loops instead of 7%. Their extra wake-ups are the suspect.
 
 | Load | Operations per second | Reads: p50, p99, ms | Writes | Packets per second from a machine of stores and gateways |
 |---|---|---|---|---|
