@@ -1,4 +1,5 @@
 // Bulk data between hosts and stores, its fallback to the gateways, and what a host cannot do with it.
+#include "bench/data_pattern.h"
 #include "payload/erasure_code.h"
 #include "payload/placement.h"
 #include "simulation/scenario.h"
@@ -116,6 +117,34 @@ TEST_F(DirectPathTest, NextFrameNeedsNoHandshakeAndBypassesTheGateway) {
   EXPECT_EQ(cluster_->GetMetric("client_direct_written_bytes_total") - direct_bytes, kCallCount * kCallBytes);
   // A small cluster may choose a group with the seventh store.
   EXPECT_LE(cluster_->GetMetric("rpc_connections_opened_total", "client-0"), opened_count + 1);
+}
+
+TEST_F(DirectPathTest, BufferedStreamFormsLargePiecesAndSurvivesTheLossOfTwoStores) {
+  constexpr uint64_t kWriteBytes = 256 * kKiB;
+  constexpr uint64_t kStreamBytes = 32 * kMiB;
+  SimulatedClient& holder = MountVolume({.uses_write_back = true});
+  const CreateInode create{.directory = kRootInode, .name = "cache", .mode = S_IFREG, .is_open_for_writing = true};
+  const InodeId file = Run(holder.volume().Mutate(create))->attributes->inode;
+  const auto write_stream = [&](uint64_t start_offset) {
+    for (uint64_t offset = start_offset; offset < start_offset + kStreamBytes; offset += kWriteBytes) {
+      Buffer data = Buffer::Allocate(kWriteBytes);
+      FillPattern(data.mutable_span(), offset, 1);
+      ASSERT_THAT(Run(holder.volume().WriteBuffered({file, offset}, std::move(data))), IsOk());
+    }
+  };
+  write_stream(0);
+  ASSERT_THAT(Run(holder.volume().Flush(file)), IsOk());
+  const uint64_t write_count = cluster_->GetMetric("gateway_writes_total");
+  write_stream(kStreamBytes);
+  ASSERT_THAT(Run(holder.volume().Flush(file)), IsOk());
+  EXPECT_EQ(cluster_->GetMetric("gateway_writes_total") - write_count, kStreamBytes / kMaxIoBytes);
+
+  write_stream(2 * kStreamBytes);
+  for (const char* store : {"store-0", "store-1"}) cluster_->simulator().GetHost(store).CutPower();
+  ASSERT_THAT(Run(holder.volume().Flush(file)), IsOk());
+  for (uint64_t offset = 0; offset < 3 * kStreamBytes; offset += kMiB) {
+    ASSERT_THAT(Read(*writer_, file, {offset, kMiB}), IsOkAndHolds(1));
+  }
 }
 
 TEST_F(DirectPathTest, HostWithLateResponsesFromAllServersSuspectsNoStore) {

@@ -22,6 +22,8 @@ class DirectWriter {
   std::optional<ObjectRange> TryUpload(const BufferList& data);
   // The gateway could not claim an upload.
   void RecordFailure();
+  // Whether the last large writes had a reservation, and the next are expected to have one.
+  bool IsActive() const { return connected_group_ && MayUpload(kMaxIoBytes); }
 
  private:
   struct Reservation {

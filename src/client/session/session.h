@@ -46,6 +46,7 @@ class Session {
   Task<Status> ResolveAbandonedMutations();
 
   SessionId id() const { return state_.id; }
+  bool UsesDirectWrites() const { return direct_writer_.IsActive(); }
 
  private:
   struct State {

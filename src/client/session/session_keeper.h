@@ -42,6 +42,7 @@ class SessionKeeper final : private ReadBarrier {
   // The rest is as in VolumeClient.
   const VolumeInfo& volume() const { return volume_; }
   SessionId session() const { return session_ ? session_->id() : SessionId(); }
+  bool UsesDirectWrites() const { return session_ && session_->UsesDirectWrites(); }
   RetainedMemory* retained_memory() const { return options_.retained_memory; }
   MutationJournal& mutation_journal() { return journal_; }
   Task<> WaitForNextMutation(Duration timeout);

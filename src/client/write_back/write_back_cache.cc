@@ -153,7 +153,10 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
     const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
     if (CanBufferWrite(*file, write, data.size())) {
       Lease& lease = BeginBufferedChange(*file);
-      const ByteRange range = lease.buffer.AddWrite(write, std::move(data), pool_.runtime().GetWallTime());
+      // Through gateways, small pieces use the links of several at once.
+      const size_t direct_capacity = keeper_.UsesDirectWrites() ? pool_.upload_window().GetCapacity() : 0;
+      const ByteRange range =
+          lease.buffer.AddWrite(write, std::move(data), pool_.runtime().GetWallTime(), direct_capacity);
       const MutationResult result{.attributes = lease.buffer.attributes(), .range = range};
       // The write may commit before its request is answered, and a successor would then repeat that request.
       MutationJournal& journal = keeper_.mutation_journal();

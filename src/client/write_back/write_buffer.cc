@@ -9,6 +9,9 @@ namespace rowan {
 namespace {
 
 constexpr size_t kPieceBytes = kMiB;
+// Large sequential writes form larger pieces, which need fewer fragments and commits, if the link carries this many in
+// a second (journal/write-back-pieces.md).
+constexpr size_t kMinPiecesPerSecond = 4;
 constexpr size_t kMinUncopiedWriteBytes = 64 * kKiB;
 // Scattered small writes are held back until there are this many, so that they share an object and a commit.
 constexpr size_t kMaxHeldBackPieceCount = kBufferedChangeWindow / 2;
@@ -56,13 +59,18 @@ WriteBuffer::Piece& WriteBuffer::AddPiece() {
   return pieces_.emplace_back(Piece{.change = {.epoch = epoch_, .index = GetEndIndex()}});
 }
 
-ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime time) {
+ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime time, size_t upload_capacity) {
   const ByteRange range{write.is_append ? attributes_.size : write.offset, data.size()};
   const uint64_t end_offset = range.offset + range.length;
   Piece* piece = FindOpenPiece();
-  const bool can_merge = piece != nullptr &&
-                         (piece->size == 0 || (range.offset >= piece->offset && range.offset <= piece->GetEndOffset() &&
-                                               end_offset - piece->offset <= kPieceBytes));
+  const bool is_stream =
+      piece != nullptr && piece->size > 0 ? piece->CanAppendWithoutCopy(range) : range.length >= kMinUncopiedWriteBytes;
+  const size_t max_piece_bytes =
+      is_stream ? std::clamp(upload_capacity / kMinPiecesPerSecond, kPieceBytes, kMaxIoBytes) : kPieceBytes;
+  const bool can_merge =
+      piece != nullptr &&
+      (piece->size == 0 || (range.offset >= piece->offset && range.offset <= piece->GetEndOffset() &&
+                            std::max(end_offset, piece->GetEndOffset()) - piece->offset <= max_piece_bytes));
   if (!can_merge) {
     if (held_back_bytes_ + range.length > kPieceBytes || GetEndIndex() - flush_index_ >= kMaxHeldBackPieceCount) {
       SealPieces();
@@ -78,7 +86,7 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
   // An upper bound, so that no program takes buffered data for a hole.
   attributes_.allocated_bytes = std::min(attributes_.size, attributes_.allocated_bytes + range.length);
   held_back_bytes_ += range.length;
-  if (held_back_bytes_ >= kPieceBytes) SealPieces();
+  if (held_back_bytes_ >= max_piece_bytes) SealPieces();
   RetainUnsavedChanges();
   return range;
 }
@@ -89,13 +97,17 @@ BufferList WriteBuffer::Piece::GetData() const {
   return data;
 }
 
+bool WriteBuffer::Piece::CanAppendWithoutCopy(ByteRange range) const {
+  return range.offset == GetEndOffset() && size == GetCapacity() && range.length >= kMinUncopiedWriteBytes;
+}
+
 void WriteBuffer::StoreBytes(Piece& piece, uint64_t offset, Buffer data) {
   const size_t previous_size = piece.size;
   const size_t previous_capacity = piece.GetCapacity();
   if (piece.size == 0) piece.offset = offset;
   const size_t start = offset - piece.offset;
   const size_t size = std::max(piece.size, start + data.size());
-  if (piece.size == 0 || (start == piece.size && start == previous_capacity && data.size() >= kMinUncopiedWriteBytes)) {
+  if (piece.size == 0 || piece.CanAppendWithoutCopy({offset, data.size()})) {
     piece.head.Append(std::exchange(piece.tail, std::move(data)));
   } else {
     if (start < piece.head.size() || size > previous_capacity || piece.tail.IsShared()) {

@@ -1,6 +1,6 @@
 // The changes that a host has made to one file under one write lease (rpc/schema/write_lease.h).
 //
-// Consecutive writes that touch are merged into pieces of about 1 MiB, but no write is split. Pieces are sent
+// Consecutive writes that touch are merged into pieces of 1 to 4 MiB, but no write is split. Pieces are sent
 // concurrently and become visible in order, so the committed file always reflects a prefix of the host's calls. After a
 // failure nothing more is sent. Committed pieces are kept for a while, so that reading them back needs no server.
 #pragma once
@@ -54,7 +54,8 @@ class WriteBuffer {
 
   // These record a change that a program made at `time`. AddWrite returns the range that `data` occupies. They
   // send nothing, so that the caller can journal the change before it may commit.
-  ByteRange AddWrite(const WriteData& write, Buffer data, WallTime time);
+  // `upload_capacity` is the number of bytes that the host can send to the stores in a second, or 0.
+  ByteRange AddWrite(const WriteData& write, Buffer data, WallTime time, size_t upload_capacity);
   void AddAttributes(const SetAttributes& change, WallTime time);
   // Whether AddAttributes would merge `change` with another such that the audit trail misses one, or its caller.
   bool WouldHideAuditedChange(const SetAttributes& change) const;
@@ -95,6 +96,7 @@ class WriteBuffer {
     uint64_t GetEndOffset() const { return offset + size; }
     size_t GetCapacity() const { return head.size() + tail.size(); }
     BufferList GetData() const;
+    bool CanAppendWithoutCopy(ByteRange range) const;
 
     uint64_t offset = 0;
     size_t size = 0;  // 0 if it changes only attributes.

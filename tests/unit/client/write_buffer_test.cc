@@ -20,9 +20,14 @@ void ApplyWrite(std::string& content, const WriteData& write, std::string_view d
 class WriteBufferTest : public testing::Test {
  protected:
   void AddWrite(const WriteData& write, std::string_view data) {
-    buffer_.AddWrite(write, Buffer::Copy(data), WallTime());
+    buffer_.AddWrite(write, Buffer::Copy(data), WallTime(), upload_capacity_);
     buffer_.SendPieces();
     RunReadyTasks();
+  }
+  void AppendBytes(size_t byte_count, size_t write_bytes) {
+    for (size_t index = 0; index < byte_count / write_bytes; ++index) {
+      AddWrite({.is_append = true}, std::string(write_bytes, 'a'));
+    }
   }
   void StartFlush() {
     tasks_.Spawn(FlushAndCount());
@@ -39,6 +44,7 @@ class WriteBufferTest : public testing::Test {
   }
   Task<Result<MutationResult>> Commit(Operation operation, BufferList data) {
     commit_user_ids_.push_back(current_task_user_id);
+    commit_sizes_.push_back(data.size());
     ROWAN_CO_RETURN_IF_ERROR(co_await commits_.emplace_back().Get());
     const WriteData& write = std::get<WriteData>(operation);
     queued_writes_[write.buffered.value().index] = {write, data.Flatten()};
@@ -48,11 +54,13 @@ class WriteBufferTest : public testing::Test {
     co_return MutationResult();
   }
 
+  size_t upload_capacity_ = kGiB;
   std::string content_;
   std::map<uint64_t, std::pair<WriteData, Buffer>> queued_writes_;
   uint64_t applied_count_ = 0;
   std::vector<Future<Status>> commits_;
   std::vector<uint32_t> commit_user_ids_;
+  std::vector<size_t> commit_sizes_;
   size_t completed_flush_count_ = 0;
   WriteMemory memory_;
   WriteBuffer buffer_{Attributes(), Version(1), memory_, nullptr, std::bind_front(&WriteBufferTest::Commit, this)};
@@ -108,6 +116,28 @@ TEST_F(WriteBufferTest, SmallSequentialWritesMergeAndLeaveNoHole) {
   ASSERT_EQ(commits_.size(), 1);
   CompleteCommit(0);
   EXPECT_EQ(content_, "0123456789");
+}
+
+TEST_F(WriteBufferTest, PiecesOfLargeSequentialWritesFollowTheUploadCapacity) {
+  for (const size_t capacity : {kGiB, 8 * kMiB, 256 * kKiB}) {
+    upload_capacity_ = capacity;
+    AppendBytes(4 * kMiB, 256 * kKiB);
+  }
+  EXPECT_EQ(commit_sizes_, (std::vector{4 * kMiB, 2 * kMiB, 2 * kMiB, kMiB, kMiB, kMiB, kMiB}));
+}
+
+TEST_F(WriteBufferTest, CopiedWritesFormPiecesOfOneMebibyte) {
+  AppendBytes(2 * kMiB, 8 * kKiB);
+  EXPECT_EQ(commit_sizes_, (std::vector{kMiB, kMiB}));
+}
+
+TEST_F(WriteBufferTest, HeaderUpdateFollowsALargePieceWithoutCopyingIt) {
+  AppendBytes(3 * kMiB, 256 * kKiB);
+  AddWrite({.offset = 0}, "header");
+  StartFlush();
+  EXPECT_EQ(commit_sizes_, (std::vector<size_t>{3 * kMiB, 6}));
+  while (!commits_.empty()) CompleteCommit(0);
+  EXPECT_TRUE(content_ == "header" + std::string(3 * kMiB - 6, 'a'));
 }
 
 TEST_F(WriteBufferTest, BackgroundFlushCommitsForTheUserWhoWrote) {
