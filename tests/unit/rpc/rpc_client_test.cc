@@ -100,6 +100,29 @@ TEST_F(RpcTest, SilenceTimeoutTellsABusyServerFromAPausedOne) {
   EXPECT_EQ(simulator_.Run(call()).status(), MakeError(ErrorCode::kUnavailable, "no data from server:1 within 0.2 s"));
 }
 
+TEST_F(RpcTest, PingsTwicePerSecondDuringALongPoll) {
+  StartServer();
+  StartCall({.delay = 1min});
+  simulator_.RunFor(10s + 250ms);
+  EXPECT_EQ(GetClientMetric("rpc_frames_sent_total"), 1 + 20);
+}
+
+TEST_F(RpcTest, SilenceTimeoutIsExactAtAnyTimeOfALongPoll) {
+  StartServer();
+  StartCall({.delay = 30min});
+  for (Duration pause = 1ms; pause < 500ms; pause += 13ms) {
+    ASSERT_TRUE(simulator_.Run(client_.Call(kServerAddress, EchoRequest{}, 1h, 200ms)).ok());
+    server_host_.Pause(false);
+    simulator_.RunFor(pause);
+    const TimePoint start_time = client_host_.runtime().Now();
+    EXPECT_EQ(simulator_.Run(client_.Call(kServerAddress, EchoRequest{}, 1h, 200ms)).code(),
+              ErrorCode::kOutcomeUnknown);
+    EXPECT_THAT((client_host_.runtime().Now() - start_time) / 1ms, testing::AllOf(testing::Ge(200), testing::Le(220)));
+    server_host_.Resume();
+    simulator_.RunFor(10ms);
+  }
+}
+
 TEST_F(RpcTest, KeepsItsConnectionToAServerThatIsOnlyBusy) {
   StartServer();
   ASSERT_TRUE(Call().ok());
