@@ -22,8 +22,6 @@ constexpr Duration kSilenceCheckInterval = 20ms;
 constexpr Duration kLatePongDelay = 3 * kSilenceCheckInterval;
 constexpr Duration kMaxUnwatchedSilence = 500ms;
 constexpr Duration kMaxExpectedSilence = 2s;
-// Bounds how often a busy link restarts the timer of its next ping.
-constexpr Duration kMinPingReschedulingInterval = 2ms;
 // A link to an unexpected server is replaced this often, in case that the address has been corrected.
 constexpr Duration kMisroutedLinkDuration = 1s;
 constexpr Duration kIdentityErrorDuration = 10s;
@@ -91,10 +89,6 @@ Status ClientChannel::StartCall(EncodedRequest request, Duration timeout, Durati
   call.lane_ = SelectLane(request.body.size());
   call.queue_index_ = GetQueue(call.lane_).size();
   calls_by_id_.emplace(call.id_, &call);
-  if (silence_timeout != Duration::max()) {
-    ++watched_call_count_;
-    if (!is_watching_calls_) ping_time_changed_.NotifyAll();
-  }
   ArmDeadlineTimer(call.deadline_);
   Enqueue(call.lane_, {std::move(request), &call});
   return {};
@@ -124,7 +118,6 @@ void ClientChannel::Enqueue(Lane lane, QueuedRequest queued) {
 
 void ClientChannel::RemoveCall(PendingCall& call) {
   calls_by_id_.erase(call.id_);
-  if (call.silence_timeout_ != Duration::max()) --watched_call_count_;
   call.channel_ = nullptr;
   if (call.link_ != nullptr) {
     // The request may still wait for admission, where it would compete with its own retry.
@@ -431,14 +424,41 @@ void ClientChannel::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
   if (unsampled_server_time_) server_clock_.AddSample(*unsampled_server_time_, last_receive_time_);
   unsampled_server_time_.reset();
   input_received_.NotifyAll();
-  if (last_receive_time_ < ping_rescheduling_time_) return;
-  ping_rescheduling_time_ = last_receive_time_ + kMinPingReschedulingInterval;
-  ping_time_changed_.NotifyAll();
 }
 
 Task<> ClientChannel::MonitorLiveness(Link& link) {
-  for (SegmentCounts sampled_counts;;) {
-    co_await WaitUntilPingIsDue(link, sampled_counts);
+  TimePoint quiet_since = runtime_.Now();
+  SegmentCounts sampled_counts;
+  for (bool is_rarely_used = false;;) {
+    // A server that has announced a long queue is busy, not dead, and the pings of all its clients would only add load.
+    const Duration expected_silence = std::min(2 * server_queueing_delay_, kMaxExpectedSilence);
+    const TimePoint check_time = quiet_since + RpcClientOptions::kPingInterval + expected_silence;
+    if (std::exchange(is_rarely_used, false)) {
+      co_await WaitUntil(runtime_, input_received_, check_time);  // Saves an idle node one wake-up per call.
+    } else {
+      co_await runtime_.Sleep(check_time - runtime_.Now());
+    }
+    if (calls_by_id_.empty() && !has_unanswered_frames_) {
+      const bool is_in_use =
+          co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + options_.keepalive_interval);
+      quiet_since = runtime_.Now();
+      is_rarely_used = is_in_use && quiet_since > last_receive_time_ + RpcClientOptions::kPingInterval;
+      if (is_in_use) continue;
+    } else if (last_receive_time_ > quiet_since) {
+      quiet_since = last_receive_time_;
+      // A busy connection repairs a loss before a ping is late.
+      if (SampleForPacketLoss(link.primary_connection(), sampled_counts)) {
+        context_.stall_times[address_] = runtime_.Now();
+      }
+      continue;
+    } else if (!IsPingUrgent()) {
+      // A link with only one-way messages needs no check until a call starts or the ping is due.
+      const TimePoint wake_time = last_receive_time_ + kMaxUnwatchedSilence - RpcClientOptions::kPingInterval;
+      while (calls_by_id_.empty() && co_await WaitUntil(runtime_, frames_sent_, wake_time)) {
+      }
+      quiet_since = runtime_.Now();
+      continue;
+    }
     SendPing();
     for (int ping_count = 1;; ++ping_count) {
       const Duration max_silence = RpcClientOptions::kPingInterval + ping_count * RpcClientOptions::kPingTimeout;
@@ -450,43 +470,16 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
       }
       link.Send({.type = FrameType::kPing});
     }
+    quiet_since = last_receive_time_;
   }
 }
 
-// Input moves or cancels the timers while the loop is awake, because each one that fires costs a wake-up.
-Task<> ClientChannel::WaitUntilPingIsDue(Link& link, SegmentCounts& sampled_counts) {
-  TimePoint use_start_time = runtime_.Now();
-  TimePoint sample_time = use_start_time;
-  while (true) {
-    if (calls_by_id_.empty() && !has_unanswered_frames_) {
-      deadline_timer_.reset();
-      deadline_timer_expiry_ = TimePoint::max();
-      if (!co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + options_.keepalive_interval)) co_return;
-      use_start_time = runtime_.Now();
-    }
-    const TimePoint now = runtime_.Now();
-    // A busy connection repairs a loss before a ping is late.
-    if (now >= sample_time + RpcClientOptions::kPingInterval &&
-        now < last_receive_time_ + RpcClientOptions::kPingInterval) {
-      sample_time = now;
-      if (SampleForPacketLoss(link.primary_connection(), sampled_counts)) context_.stall_times[address_] = now;
-    }
-    const bool was_watching = std::exchange(is_watching_calls_, watched_call_count_ > 0);
-    if (is_watching_calls_ && !was_watching) use_start_time = now;
-    const TimePoint ping_time = GetPingTime(use_start_time);
-    if (now >= ping_time) co_return;
-    co_await WaitUntil(runtime_, ping_time_changed_, ping_time);
-  }
-}
-
-TimePoint ClientChannel::GetPingTime(TimePoint use_start_time) const {
-  // One-way messages and calls without a silence timeout, such as the long polls of thousands of clients, only need a
-  // dead connection replaced.
-  const Duration max_silence = is_watching_calls_ ? RpcClientOptions::kPingInterval : kMaxUnwatchedSilence;
-  // A server that has announced a long queue is busy, not dead, and the pings of all its clients would only add load.
-  const Duration expected_silence = std::min(2 * server_queueing_delay_, kMaxExpectedSilence);
-  return std::max(use_start_time + RpcClientOptions::kPingInterval, last_receive_time_ + max_silence) +
-         expected_silence;
+// One-way messages and calls without a silence timeout, such as the long polls of thousands of clients, only need a
+// dead connection replaced.
+bool ClientChannel::IsPingUrgent() const {
+  return runtime_.Now() - last_receive_time_ >= kMaxUnwatchedSilence ||
+         std::ranges::any_of(calls_by_id_,
+                             [](const auto& entry) { return entry.second->silence_timeout_ != Duration::max(); });
 }
 
 // Counts intervals instead of reading the clock, so that a stall of this process is not taken for the server's.

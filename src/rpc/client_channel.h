@@ -101,13 +101,11 @@ class ClientChannel final : private Link::Owner {
   Status HandleFrame(Link& link, Lane lane, Frame frame) override;
 
   Task<> MonitorLiveness(Link& link);
-  Task<> WaitUntilPingIsDue(Link& link, SegmentCounts& sampled_counts);
-  // `use_start_time` is when the link ceased to be idle, or began to have calls with a silence timeout.
-  TimePoint GetPingTime(TimePoint use_start_time) const;
   // Fails calls as they reach their silence timeouts. Returns false if nothing arrives until `max_silence`.
   Task<bool> WaitForReceive(Duration initial_silence, Duration max_silence);
   // Whether TCP has repaired a segment since the previous call, or waits for an acknowledgement.
   bool HasLostSegments();
+  bool IsPingUrgent() const;
   void SendPing();
 
   ClientContext& context_;
@@ -118,7 +116,6 @@ class ClientChannel final : private Link::Owner {
 
   uint64_t last_call_id_ = 0;
   absl::flat_hash_map<uint64_t, PendingCall*> calls_by_id_;
-  size_t watched_call_count_ = 0;  // Of the calls with a silence timeout.
   std::optional<Timer> deadline_timer_;
   TimePoint deadline_timer_expiry_ = TimePoint::max();
 
@@ -165,10 +162,6 @@ class ClientChannel final : private Link::Owner {
   uint32_t irregular_segment_count_ = 0;
   WaitQueue input_received_;
   WaitQueue frames_sent_;
-  // Whether `watched_call_count_` was positive when the next ping was scheduled.
-  bool is_watching_calls_ = false;
-  TimePoint ping_rescheduling_time_;  // Earlier input does not notify `ping_time_changed_`.
-  WaitQueue ping_time_changed_;
 
   TaskGroup tasks_;
 };

@@ -27,8 +27,6 @@ constexpr size_t kMaxInlineBytesPerEvent = 2 * kMiB;
 // What a system call costs, in bytes copied.
 constexpr size_t kInlineOperationCost = 4 * kKiB;
 constexpr size_t kMaxEventsPerTurn = 256;
-// Bounds how often a busy loop moves the system timer to a later deadline.
-constexpr Duration kMinPostponementInterval = 2ms;
 
 // The read end and the write end of the pipe that carries signal numbers out of the handler. They are never closed.
 std::array<int, 2> signal_pipe = {-1, -1};
@@ -257,13 +255,11 @@ class EpollEventLoop final : public EventLoop {
     poll_policy_.RecordWait(start_time);
   }
 
-  // A timeout is usually cancelled and later than the armed deadline, so a busy loop makes no system call for it. A
-  // loop that sleeps rarely makes the call, because that is cheaper than waking up for a cancelled timer.
+  // A timeout is usually cancelled and later than the armed deadline, so it costs no system call. An idle loop makes
+  // the call, because that is cheaper than waking up for a cancelled timer.
   void ArmSystemTimer(TimePoint now, TimePoint deadline) {
-    const bool may_postpone = idle_monitor_.is_idle() || now >= postponement_time_ + kMinPostponementInterval;
-    const bool can_keep_deadline = may_postpone ? armed_deadline_ == deadline : armed_deadline_ <= deadline;
+    const bool can_keep_deadline = idle_monitor_.is_idle() ? armed_deadline_ == deadline : armed_deadline_ <= deadline;
     if (deadline == TimePoint::max() || (now < armed_deadline_ && can_keep_deadline)) return;
-    if (now < armed_deadline_ && armed_deadline_ < deadline) postponement_time_ = now;
     armed_deadline_ = deadline;
     const int64_t nanoseconds = deadline.time_since_epoch().count();
     const itimerspec setting{.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
@@ -302,7 +298,6 @@ class EpollEventLoop final : public EventLoop {
 
   TimerQueue timers_;
   TimePoint armed_deadline_ = TimePoint::max();
-  TimePoint postponement_time_;
   internal::IntrusiveList<Waiter> yielded_;
   WaitQueue turn_ended_;
   bool is_run_complete_ = false;
