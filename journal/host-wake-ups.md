@@ -20,7 +20,7 @@ The log has a timer's duration and not its origin, so the rows are attributed by
 
 ## Cancelling the timers: built and reverted
 
-The commit "Cancel the timers of a link while the loop is awake" computes a link's next ping from its state, and restarts that timer when input arrives, at most every 2 ms. An idle link cancels its deadline timer,
+92b32a7c computes a link's next ping from its state, and restarts that timer when input arrives, at most every 2 ms. An idle link cancels its deadline timer,
 and the loop moves the system timer past a cancelled deadline. The table has an earlier version of it, which missed replies that took under 2 ms.
 
 | The slow wave, per second and host, in three concurrent pairs | Before | After |

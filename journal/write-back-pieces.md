@@ -42,3 +42,5 @@ One writer on the same busy machine, two alternating runs, medians in ms:
 Up to 4 MiB instead of 1 are unsent when `fsync` begins, and a fast stream has 4 pieces in flight instead of 16.
 
 Slow links lose nothing. In `tools/farm_wave.py local`, one run each, a frame took 347 ms before and 344 after at `--host-rate 20`, and 1,968 and 1,964 at `--host-rate 3`.
+
+Nothing here was timed on an idle machine, with 32 tasks, or between machines. The rate of one fast stream should be checked there first.
