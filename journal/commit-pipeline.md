@@ -75,12 +75,34 @@ accounts cost the difference. The earlier build was not run beside it.
 | `--kill-leader` at 70% and 40% of the peak, both of which saturated it | The longest validation took 0.85 and 0.83 s, and the longest commit 1.01 and 1.03 s |
 | 125 single commits per second, p50 | 0.9 ms, against 1.1 before these changes |
 | 4 KiB writes alone through 8 gateways and 5 stores, on a new cluster | 74,000 per second, against 64,000 on 0.4. So the earlier ratio of 0.85, from 3 s after an overload, was not reproduced. |
-| Then ten reads per write | 131,000 operations per second at 58 µs of server CPU time, against 254,000 at 43 µs on 0.4. The cause is unknown. On a busy machine with 2 gateways it was 37 against 42 µs. |
+| Then ten reads per write | 131,000 operations per second at 58 µs of server CPU time, against 254,000 at 43 µs on 0.4. It [did not repeat](#the-repetition-on-a-quiet-machine). On a busy machine with 2 gateways it was 37 against 42 µs. |
 
 Under TSan, the benchmark with lease holders and snapshots had no report and no wrong answer.
 
 Moving the links costs CPU time in all. With batches of 1 mutation and 6 queries on a machine with twice as many runnable threads as cores, the shard's loop
 fell from 0.67 to 0.25 cores, but the query loops took 0.77, and the median latency rose from 23 to 28 ms, because each hop waited for a core (one run each).
+
+## The repetition on a quiet machine
+
+Commit 2f878ce7 alternated with 0.4 on one 32-core virtual machine, which lost no core to other guests during these runs. The data was on its disk.
+
+| Load | 0.4 | 2f878ce7 |
+|---|---|---|
+| 5 s of only writes on a new cluster, as above, per second | 76,000; 98,000 | 76,000 |
+| Then ten reads per write: operations per second, and server CPU time of each | 339,000 at 36.8 µs; 341,000 at 40.5 µs | 324,000 at 41.2 µs |
+| The leader's mutations, per second | | 129,000; 111,000; 123,000 |
+| Its loop, µs per mutation | | 7.8; 9.0; 8.1 |
+| A follower's loop | | 6.1; 6.7; 5.8 |
+| RocksDB's compaction on the leader | | 6.7; 7.9; 7.0 |
+
+So the halved rate of the 10:1 load did not repeat, and three rounds of [the peak load](../docs/performance.md#this-version-against-04) are level with 0.4.
+
+The 151,000 mutations did not repeat either. That run had its data in memory, another machine, and neither directory accounts nor the change feed. Both loops now take
+about a quarter longer, but compaction is slower too. Only alternating runs of the two builds would separate these causes.
+
+In the same rounds, absent names x16 and the 1 MiB cold read were at 0.86 and 0.85 of 0.4. Three more rounds on a machine with two runnable threads per core, without
+polling, showed no added work: the mount took 97 to 111 µs per absent name against 97 to 124, and 1.5 to 1.7 ms per MiB against 1.7 to 1.9. They do not cover what runs
+only on an idle machine, such as `ColocatedWriter`. It starts after 96 replies to one caller, so within the 250 lookups of absent names x1, which were at 0.64.
 
 ## What stands in the way
 

@@ -65,7 +65,7 @@ Its only measured gain is the halved work of the witnesses on an overloaded mach
 **What stands in the way.** Two thirds of a task's time are its 16 writes, which did not get faster: each waits for the stores, the Raft logs and the floor
 in series, and [the one device](wave-accounting.md) serves all of them in order. At its 1,185 MiB/s, the 6.5 MiB of a task alone allow 182 tasks/s, and `--write-back`
 reaches four fifths of that. A single 4 KiB write gained only 5%, far less than a flush's time predicted; that chain was not traced again. On another VM,
-[the comparison with 0.4](../docs/performance.md#this-version-against-04) gave 707 and 728 per second in its two undisturbed rounds. It also found cold reads of small files
+an earlier run of [the comparison with 0.4](../docs/performance.md#this-version-against-04) gave 707 and 728 per second in its two undisturbed rounds. It also found cold reads of small files
 slower, by a quarter with 16 callers. The cause is not known; a poll's wait for one given follower and the new watches are both on that path.
 
 **Small commits behind bulk data.** `tools/farm_wave.py local` with 12 hosts and limited links, one run each, did not reproduce the delay seen between machines: a create's
