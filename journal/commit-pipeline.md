@@ -100,7 +100,7 @@ So the halved rate of the 10:1 load did not repeat, and three rounds of [the pea
 The 151,000 mutations did not repeat either. That run had its data in memory, another machine, and neither directory accounts nor the change feed. Both loops now take
 about a quarter longer, but compaction is slower too. Only alternating runs of the two builds would separate these causes.
 
-In the same rounds, absent names x16 and the 1 MiB cold read were at 0.86 and 0.85 of 0.4. Three more rounds on a machine with two runnable threads per core, without
+In the same rounds, absent names x16 and the 1 MiB cold read were at 0.86 and 0.85 of 0.4. Three rounds of commit 3702eefb on a machine with two runnable threads per core, without
 polling, showed no added work: the mount took 97 to 111 µs per absent name against 97 to 124, and 1.5 to 1.7 ms per MiB against 1.7 to 1.9. They do not cover what runs
 only on an idle machine, such as `ColocatedWriter`. It starts after 96 replies to one caller, so within the 250 lookups of absent names x1, which were at 0.64.
 
