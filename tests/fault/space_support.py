@@ -1,6 +1,7 @@
 """Small and full file systems for the tests of disk space."""
 
 import errno
+import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -32,6 +33,15 @@ def create_files(directory, indexes):
 
 def fill_store_disk(cluster):
     with open(cluster.get_node_directory("store-0") / "data" / ".." / "filler", "wb") as filler:
-        space = os.fstatvfs(filler.fileno())
-        os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - MIB)
+        def try_to_fill():
+            space = os.fstatvfs(filler.fileno())
+            try:
+                os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - MIB)
+            except OSError as error:
+                # The store has taken some of that space meanwhile.
+                assert error.errno == errno.ENOSPC
+                return False
+            return True
+
+        wait_until(try_to_fill, "the filler is allocated")
     wait_until(lambda: "store-0: the store is more than 95% full" in cluster.run("status").stdout, "store-0 is full")

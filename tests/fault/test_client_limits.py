@@ -90,6 +90,14 @@ def test_mount_replies_without_new_threads(files_cluster, tmp_path):
     assert mount.get_pid() == pid
 
 
+def has_notification_thread(pid):
+    """Such a thread has a descriptor table of its own, with the standard streams, the device and its clone."""
+    try:
+        return any(len(os.listdir(path)) <= 5 for path in Path(f"/proc/{pid}/task").glob("*/fd"))
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 def test_mapping_is_refreshed_after_a_time_without_new_threads(files_cluster, tmp_path):
     writer, mount = files_cluster.mount("files"), files_cluster.mount("files")
     (writer.path / "file").write_bytes(b"0")
@@ -100,6 +108,7 @@ def test_mapping_is_refreshed_after_a_time_without_new_threads(files_cluster, tm
         # The first refresh leaves an idle worker, which then needs a thread for the second.
         os.pwrite(output.fileno(), b"1", 0)
         wait_until(lambda: mapping[:] == b"1", "the mapping is refreshed")
+        wait_until(lambda: not has_notification_thread(pid), "the thread of that refresh has ended")
         with refuse_new_threads(pid, trace_path):
             write = executor.submit(os.pwrite, output.fileno(), b"2", 0)
             wait_until(lambda: "INJECTED" in trace_path.read_text(), "a thread fails to start")
