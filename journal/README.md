@@ -49,6 +49,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [group-loops](group-loops.md): A loop per Raft group, and reads off the loop
 - [guesses-under-contention](guesses-under-contention.md): Guesses when cores or sites are the limit
 - [host-cache](host-cache.md): The host's disk cache
+- [host-wake-ups](host-wake-ups.md): What wakes a slow host
 - [identity](identity.md): Who is at the other end of a connection
 - [inferences](inferences.md): What a mount may infer (I19)
 - [job-traces](job-traces.md): Replaying what a job has read
@@ -137,6 +138,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [wave-accounting](wave-accounting.md): Where a render task's device requests, time and CPU go on one machine
 - [workers](workers.md): Several cores for gateways, sites and stores
 - [write-back-failures](write-back-failures.md): Failures of buffered changes
+- [write-back-pieces](write-back-pieces.md): The size of write-back pieces
 - [write-leases](write-leases.md): Write leases
 - [write-path](write-path.md): The write path: who stamps the generation, and when a failure is definite
 - [writer-leases](writer-leases.md): Leases that survive their holder's changes

@@ -12,3 +12,6 @@ The ports were random, and a stopped node's port is free, so a new cluster could
 The moves remain. Waiting for the pending retransmission before the second comparison did not help: 4 of 300 seeds moved a session.
 
 **Test.** `PortReservationTest.LaterReservationsAvoidReleasedPorts`. Expected to fail: `SlowNodeTest.PacketLossAtAllGatewaysMovesNoSessionWithAnySeed`.
+
+Two more tests hold only for their seed ([measurements](../../host-wake-ups.md)). `SlowLinkTest.FourReadersShareTheLinkWithoutStalls` at 2 Mbit/s has a read
+of over 8 s for 3 of 260 seeds, and `GatewayOverflowTest.GatewaysTakeReadsOnlyWhileTheSiteQueues` gives 137 to 172 MB for a limit of 140. Neither has an expected failure.
