@@ -1,7 +1,6 @@
 """Small and full file systems for the tests of disk space."""
 
 import errno
-import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
 
