@@ -496,6 +496,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: space
 
+- [clone-inode-count](bugs/space/clone-inode-count.md): clone-inode-count: a clone counts files that were removed just before it was made
 - [core3-2-gc-purges-before-upgrade](bugs/space/core3-2-gc-purges-before-upgrade.md): core3-2: `gc` purges deleted snapshots before the upgrade
 - [core4-2-move-fills-target](bugs/space/core4-2-move-fills-target.md): A move filled the disks of its target
 - [core4-3-second-drain-fills-stores](bugs/space/core4-3-second-drain-fills-stores.md): A second drain filled the stores
