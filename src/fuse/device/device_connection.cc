@@ -104,6 +104,8 @@ Status DeviceConnection::Mount() {
     for (const auto& [name, value] : *inherited_options) {
       if (fixed_options[name] == value) continue;
       if (name == kCapabilitiesOptionName) {
+        // A connection of version 0.4 lacks it, and so only never asks for a file handle's inode.
+        if (value == fmt::to_string(options().capabilities & ~unsigned{FUSE_CAP_EXPORT_SUPPORT})) continue;
         return MakeError(ErrorCode::kNotSupported,
                          "the mount on {:?} was created by an earlier version; unmount it first",
                          options().mount_point);
