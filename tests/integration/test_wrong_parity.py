@@ -51,7 +51,8 @@ def test_gateway_refuses_the_uploads_of_a_host_with_another_code(shots_cluster, 
     assert is_intact
 
 
-@pytest.mark.xfail(reason="KB31: a host can forge parity with the right digest", raises=AssertionError)
+# It passes unless an object took the direct path and has data on a killed store, which the test does not control.
+@pytest.mark.xfail(strict=False, reason="KB31: a host can forge parity with the right digest", raises=AssertionError)
 def test_writes_of_a_modified_host_survive_the_loss_of_two_stores(shots_cluster, tmp_path):
     reader = shots_cluster.mount("shots", "--io-timeout", 3).path
     shots_cluster.command_prefix = ["env", f"LD_PRELOAD={build_mock('mock_forged_parity.c', tmp_path)}"]
