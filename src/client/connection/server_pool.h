@@ -38,6 +38,8 @@ struct ServerPoolOptions {
   // If set, a lease also ends when its duration has passed on this clock.
   HypervisorClock hypervisor_clock;
   DirectPathOptions direct_path;
+  // If set, the pool omits the sites that do not carry this channel.
+  std::string channel;
 };
 
 class ServerPool {

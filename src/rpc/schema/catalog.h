@@ -30,6 +30,7 @@ struct TopologyChange {
   RateLimits rate_limits;          // RateLimit() removes one.
   // Shards that have never started. Needs feature version 4.
   std::vector<GroupId> removed_groups;
+  SiteChannels site_channels;  // An empty list removes the site's limit. Needs feature version 5.
 };
 
 // At most one of `topology` and `changes` is set; neither if the sender's version is current.

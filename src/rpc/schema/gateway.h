@@ -24,6 +24,7 @@ struct ServerList {
   static constexpr size_t kBaseFieldCount = 2;
   FeatureVersion feature_version = kFeatureVersion1;
   std::vector<std::string> new_revoked_serials;
+  std::vector<Endpoint> excluded_sites;  // Those that `sites` omits, because they do not carry the request's channel.
 };
 
 // Answered by gateways and sites, so that a client needs only one of them in its configuration.
@@ -36,6 +37,7 @@ struct ListServersRequest {
   std::optional<uint64_t> known_revocation_count;
   // The caller only measures whether and how soon the server answers, so the response lists nothing.
   bool is_probe = false;
+  std::string channel;  // The one that the caller reads, if any.
 };
 
 struct FindVolumeRequest {

@@ -41,6 +41,11 @@ struct SitePlan {
   // Every release that is not retired, by channel and ascending number, including those that await activation. A fresh
   // read: a release that the site had before the call and that is not listed is retired, and can be dropped.
   std::vector<PlannedRelease> releases;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  // Those that `releases` omits, because the site does not carry their channels. It drops them too, but must not tell a
+  // host that they are retired. Feature version 5.
+  std::vector<Release> excluded_releases;
 };
 
 // A long poll that carries the site's state. It returns the plan as soon as its digest differs from `known_digest`, and

@@ -89,6 +89,9 @@ struct Grant {
   InodeId tree_root;
 };
 
+// The names or patterns of the channels that each limited site carries (cluster/site_channels.h).
+using SiteChannels = std::map<NodeId, std::vector<std::string>>;
+
 struct Topology {
   using Format = FrozenValueFormat;
   LogIndex version;
@@ -102,6 +105,7 @@ struct Topology {
   static constexpr size_t kBaseFieldCount = 7;
   FeatureVersion feature_version = kFeatureVersion1;
   RateLimits rate_limits;
+  SiteChannels site_channels;  // Feature version 5.
 
   // True once the log entries and stored forms of `required` may be written.
   bool HasFeatureVersion(FeatureVersion required) const { return feature_version >= required; }
