@@ -4,7 +4,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 
 #include "payload/block_checksums.h"
@@ -67,18 +66,20 @@ inline ObjectId GetWholeId(ObjectId stored) {
   return stored;
 }
 
-// The data fragment count for new coded objects, which is that of the newest open coded group; 1 if there is none.
-inline uint32_t GetCurrentDataFragmentCount(const Topology& topology) {
+// The data fragment count for new coded objects of a class, which is that of its newest open coded group; 1 if there is
+// none.
+inline uint32_t GetCurrentDataFragmentCount(const Topology& topology, std::string_view storage_class = {}) {
   const auto& groups = topology.placement_groups;
-  const auto newest = std::find_if(groups.rbegin(), groups.rend(),
-                                   [](const auto& group) { return group.is_coded() && !group.is_closed; });
+  const auto newest = std::find_if(groups.rbegin(), groups.rend(), [&](const auto& group) {
+    return group.is_coded() && !group.is_closed && group.storage_class == storage_class;
+  });
   return newest == groups.rend() ? 1 : newest->data_fragment_count;
 }
 
-// Without coded groups, no object has been or needs to be recoded.
-inline bool HasCodedGroups(const Topology& topology) {
+// Without coded groups or further classes, no object has been or needs to be forwarded.
+inline bool MayHaveForwards(const Topology& topology) {
   return std::any_of(topology.placement_groups.rbegin(), topology.placement_groups.rend(),
-                     std::mem_fn(&PlacementGroup::is_coded));
+                     [](const PlacementGroup& group) { return group.is_coded() || !group.storage_class.empty(); });
 }
 
 // The index of the store that all clients read the copied `object` from, so that it takes only one page cache.

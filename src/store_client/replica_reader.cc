@@ -113,7 +113,7 @@ Task<Result<Buffer>> ReplicaReader::ReadObject(ReadBlocksRequest request, bool i
     }
     read.has_missed = blocks != nullptr && blocks->code() == ErrorCode::kNotFound;
   }
-  read.may_be_forwarded = !is_forward_target && HasCodedGroups(context_.cluster.topology());
+  read.may_be_forwarded = !is_forward_target && MayHaveForwards(context_.cluster.topology());
   co_return co_await (read.may_be_forwarded ? ReadStoredOrForwarded(read) : ReadInAnyEpoch(read));
 }
 

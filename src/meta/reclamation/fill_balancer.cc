@@ -35,7 +35,7 @@ Task<> FillBalancer::Refresh() {
     is_settled &= group.previous_stores.empty() && (!group.is_closed || group.stores.empty());
   }
   is_settled &= std::exchange(epoch_sum_, epoch_sum) == epoch_sum;
-  if (is_settled && store_count >= kMinStoreCount && HasCodedGroups(topology)) {
+  if (is_settled && store_count >= kMinStoreCount && MayHaveForwards(topology)) {
     const Result<StoreFills> fills =
         co_await context_.cluster.GetGroupClient(kCatalogGroup).Call(GetStoreFillsRequest{}, kCatalogTimeout);
     if (fills.ok() && BuildModel(*fills) > kMaxDeviation) {

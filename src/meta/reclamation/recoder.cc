@@ -49,7 +49,7 @@ Task<GarbageReport> Recoder::RunRound(std::optional<TimePoint> request_time) {
   }
   GarbageReport report;
   // Coded groups exist only from feature version 2 on, which forwards need. Forwards also take space on the shard.
-  if (!HasCodedGroups(context_.cluster.topology()) || shard_.group().IsSpaceLow()) co_return report;
+  if (!MayHaveForwards(context_.cluster.topology()) || shard_.group().IsSpaceLow()) co_return report;
   const std::vector<VolumeId> volumes = shard_.state().queries().ListVolumes();
   std::erase_if(scanners_, [&](const auto& entry) { return !std::ranges::binary_search(volumes, entry.first); });
   for (const VolumeId volume : volumes) {

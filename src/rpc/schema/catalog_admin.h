@@ -34,6 +34,17 @@ struct GroupOverview {
   uint32_t volume_count = 0;
 };
 
+struct StorageClassStatus {
+  std::string name;  // Empty for the default class.
+  bool is_bucket = false;
+  uint32_t store_count = 0;
+  uint32_t data_fragment_count = 0;  // Of new objects; 0 while the class has no placement groups.
+  // As in ClusterStatus.
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
 struct ClusterStatus {
   bool is_healthy = false;  // True if `problems` is empty.
   // The descriptions of the `findings` above Severity::kNotice.
@@ -50,6 +61,8 @@ struct ClusterStatus {
 
   static constexpr size_t kBaseFieldCount = 11;
   std::vector<Problem> findings;  // Worst first. Includes the nodes' own problems.
+  // The default class first. The three sizes above are those of the default class.
+  std::vector<StorageClassStatus> storage_classes;
 };
 
 struct GetClusterStatusRequest {

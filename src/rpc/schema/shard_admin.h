@@ -184,6 +184,9 @@ struct ObjectUsage {
   static constexpr size_t kBaseFieldCount = 3;
   std::optional<ObjectRange> forward;  // Where its bytes are, if it has been recoded (recoding.h).
   bool is_forward_target = false;      // Only forwards reference it.
+  // Of its first commit or its last recall, in seconds since the epoch; 0 if that preceded feature version 5.
+  uint32_t age_origin = 0;
+  LogIndex recall_revision;  // The ColdPolicy::revision of its last recall.
 };
 
 // Up to 4096 referenced objects of a volume that follow `after`; empty at the end.

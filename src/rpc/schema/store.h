@@ -73,6 +73,10 @@ struct RewriteRangesRequest {
   std::vector<ObjectRange> sources;
   ObjectId target;
   PutOptions options;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // Succeed only after every member has verified its part, and the target has been read back. Feature version 5.
+  bool verifies_target = false;
 };
 
 // The blocks with their checksums; fewer at the end of the object. A store that lacks the object answers kStaleEpoch if

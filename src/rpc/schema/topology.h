@@ -28,6 +28,9 @@ struct NodeInfo {
   NodeState state = NodeState::kActive;
   // The catalog's opinion, from heartbeats: a hint for routing, never a condition for safety.
   bool is_live = true;
+
+  static constexpr size_t kBaseFieldCount = 8;
+  std::string storage_class;  // Of a store; empty for the default class. It never changes. Feature version 5.
 };
 
 struct GroupInfo {
@@ -60,11 +63,18 @@ struct PlacementGroup {
   // Set, in a new epoch, when the cluster has fewer failure domains than the group needs. It then takes no puts, and
   // the shards recode its objects. Once every member has reported it as emptied, the catalog clears `stores` for good.
   bool is_closed = false;
+  // The class of all its stores; empty for the default class, which alone takes new data. Feature version 5.
+  std::string storage_class;
+  // The only group of a class whose objects are in an S3 bucket. It has no stores. Feature version 5.
+  bool is_bucket = false;
 
   bool is_coded() const { return data_fragment_count > 1; }
   // The members that make an object durable (I2).
   size_t GetWriteQuorum() const { return data_fragment_count + 1; }
 };
+
+// A class as the shards name it: the id of its first placement group, or StorageClassId() for the default class.
+using StorageClassId = PlacementGroupId;
 
 enum class GrantScope : uint8_t { kVolume, kChannel };
 
@@ -116,6 +126,18 @@ enum class Redundancy : uint8_t {
   kAuto,  // Erasure coding where the cluster and the size of the object allow it, and copies otherwise.
 };
 
+// Where a volume's data goes once it has reached an age.
+struct ColdPolicy {
+  using Format = FrozenValueFormat;
+  std::string storage_class;  // Empty if no further data is to move.
+  Duration min_age{};
+  // The catalog's entry that has set the policy, and its time. A recall holds data only under the same `revision`.
+  LogIndex revision;
+  WallTime time{};
+
+  bool operator==(const ColdPolicy&) const = default;
+};
+
 struct VolumeInfo {
   using Format = FrozenValueFormat;
   VolumeId id;
@@ -132,6 +154,7 @@ struct VolumeInfo {
   // Set as `is_root_squashed` is, for a path grant: its directory, and the path that this had when it was granted.
   InodeId tree_root;
   std::string tree_path;
+  std::optional<ColdPolicy> cold_policy;  // Never absent again once it has been set. Feature version 5.
 };
 
 struct FilledEpoch {
@@ -165,6 +188,7 @@ struct NodeReport {
   // Of the running build. The defaults describe the one release that does not report them.
   std::string software_version = "0.1.0";
   FeatureVersion max_feature_version = kFeatureVersion1;
+  uint32_t host_request_rate = 0;  // Of a gateway or site, per second.
 
   void AddProblem(Severity severity, std::string description) {
     problem_severities.resize(problems.size(), Severity::kDegraded);

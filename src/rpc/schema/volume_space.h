@@ -37,6 +37,10 @@ struct VolumeSpace {
   // The open transaction that has been idle for the longest time, without its problems.
   std::optional<TransactionInfo> idlest_transaction;
   uint64_t transaction_count = 0;
+  // These two are always set: the sizes of the volume's own objects, and their parts by StorageClassId, for the classes
+  // other than the default one.
+  uint64_t object_bytes = 0;
+  std::map<PlacementGroupId, uint64_t> cold_bytes;
 };
 
 // Reads one record per block volume, and otherwise only memory.

@@ -18,6 +18,7 @@ void ObjectTable::AddReference(const ObjectRange& range, uint32_t object_size, O
     record.stamp = history_.stamp();
     record->size = object_size;
     record->role = role;
+    record->age_origin = is_target ? 0 : observer_.GetAgeOrigin();
     (is_target ? totals_.target_bytes : totals_.stored_bytes) += object_size;
     observer_.HandleFirstReference(range.object);
   }
@@ -54,11 +55,14 @@ void ObjectTable::LowerStamp(const ObjectId& object, Version stamp) {
 
 void ObjectTable::FreePayload(const ObjectId& object, const ObjectRecord& record) {
   if (record.role != ObjectRole::kForwarded) return observer_.HandleUnreferenced(object, record.size);
+  if (record.storage_class && (totals_.cold_bytes[record.storage_class] -= record.size) == 0) {
+    totals_.cold_bytes.erase(record.storage_class);
+  }
   RemoveReference(LoadForward(object));
   cache_.store().Delete(MakeForwardKey(object));
 }
 
-bool ObjectTable::Forward(const ObjectId& object, const StoredRange& target) {
+bool ObjectTable::Forward(const ObjectId& object, const StoredRange& target, PlacementGroupId storage_class) {
   Cached<ObjectRecord>& record = Load(object);
   if (!record.exists() || record->role == ObjectRole::kForwardTarget || record->size != target.range.length) {
     return false;
@@ -67,8 +71,18 @@ bool ObjectTable::Forward(const ObjectId& object, const StoredRange& target) {
   FreePayload(object, record.value);
   cache_.store().Put(MakeForwardKey(object), EncodeToString(target.range));
   record->role = ObjectRole::kForwarded;
+  record->storage_class = storage_class;
+  if (storage_class) totals_.cold_bytes[storage_class] += record->size;
   cache_.MarkDirty(record);
   return true;
+}
+
+void ObjectTable::MarkRecalled(const ObjectId& object, LogIndex revision) {
+  Cached<ObjectRecord>& record = Load(object);
+  if (!record.exists() || record->role == ObjectRole::kForwardTarget) return;
+  record->age_origin = observer_.GetAgeOrigin();
+  record->recall_revision = revision;
+  cache_.MarkDirty(record);
 }
 
 ObjectRange ObjectTable::LoadForward(const ObjectId& object) {
@@ -81,6 +95,8 @@ ObjectUsage ObjectTable::MakeUsage(const ObjectId& object, const ObjectRecord& r
   ObjectUsage usage{object, record.size, record.referenced_bytes};
   if (record.role == ObjectRole::kForwarded) usage.forward = LoadForward(object);
   usage.is_forward_target = record.role == ObjectRole::kForwardTarget;
+  usage.age_origin = record.age_origin;
+  usage.recall_revision = record.recall_revision;
   return usage;
 }
 

@@ -7,6 +7,8 @@
 // there each object has one count for all volumes.
 #pragma once
 
+#include <map>
+
 #include "rpc/schema/recoding.h"
 #include "rpc/schema/shard_admin.h"
 #include "volume/map/record_cache.h"
@@ -23,6 +25,10 @@ struct ObjectRecord {
 
   static constexpr size_t kBaseFieldCount = 2;
   ObjectRole role = ObjectRole::kPlain;
+  // The rest needs feature version 5.
+  uint32_t age_origin = 0;         // As in ObjectUsage.
+  PlacementGroupId storage_class;  // The StorageClassId of a forwarded object's target.
+  LogIndex recall_revision;        // As in ObjectUsage.
 };
 
 struct ObjectTotals {
@@ -34,12 +40,16 @@ struct ObjectTotals {
   // The same two for the objects that forwards reference.
   uint64_t target_bytes = 0;
   uint64_t forwarded_bytes = 0;
+  // The parts of `stored_bytes` by ObjectRecord::storage_class, without the default class. Feature version 5.
+  std::map<PlacementGroupId, uint64_t> cold_bytes;
 };
 
 class ObjectObserver {
  public:
   virtual ~ObjectObserver() = default;
   virtual bool CountsInheritedObjects() const { return false; }
+  // The ObjectRecord::age_origin of a new object.
+  virtual uint32_t GetAgeOrigin() const { return 0; }
   virtual void HandleFirstReference(const ObjectId& object) = 0;
   virtual void HandleUnreferenced(const ObjectId& object, uint32_t size) = 0;
 };
@@ -65,7 +75,9 @@ class ObjectTable {
   // Call it after adding a reference from a history record that has `stamp`.
   void LowerStamp(const ObjectId& object, Version stamp);
   // Sets or replaces the forward of the sealed `object`. Returns false unless it is referenced and fits `target`.
-  bool Forward(const ObjectId& object, const StoredRange& target);
+  bool Forward(const ObjectId& object, const StoredRange& target, PlacementGroupId storage_class);
+  // Restarts the age of `object`, if it is referenced, and records that it was recalled under `revision`.
+  void MarkRecalled(const ObjectId& object, LogIndex revision);
 
   // The change in the unreferenced bytes of referenced objects since this process loaded the volume.
   int64_t garbage_growth_bytes() const { return garbage_growth_bytes_; }

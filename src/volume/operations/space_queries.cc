@@ -53,6 +53,8 @@ Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVol
                   .deleted_snapshot_count = header.deleted_snapshot_count};
     VolumeSpace& space = spaces[id];
     space.requires_transactions = header.transactions.are_required;
+    space.object_bytes = header.map.objects.stored_bytes;
+    space.cold_bytes = header.map.objects.cold_bytes;
     if (!request.includes_backups) continue;
     AddBackupTimes(volume, space);
     space.idlest_transaction = FindIdlestTransaction(volume);

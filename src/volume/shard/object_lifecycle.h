@@ -35,8 +35,11 @@ class ObjectLifecycle final : public ObjectObserver {
   ObjectLifecycle(WriteBehindStore& store, GroupId group, LifecycleState& state)
       : store_(store), group_(group), state_(state) {}
 
-  // The time of the entry that is being applied.
-  void set_time(WallTime time) { time_ = time; }
+  // Of the entry that is being applied.
+  void SetEntry(WallTime time, FeatureVersion feature_version) {
+    time_ = time;
+    age_origin_ = feature_version >= kFeatureVersion5 ? time / 1s : 0;
+  }
 
   Result<Generation> Attach(NodeId node);
   void Detach(NodeId node);
@@ -55,6 +58,7 @@ class ObjectLifecycle final : public ObjectObserver {
   // Whether no later commit can name the object.
   bool IsSealed(const ObjectId& object) const;
 
+  uint32_t GetAgeOrigin() const override { return age_origin_; }
   void HandleFirstReference(const ObjectId& object) override;
   void HandleUnreferenced(const ObjectId& object, uint32_t size) override;
 
@@ -69,6 +73,7 @@ class ObjectLifecycle final : public ObjectObserver {
   GroupId group_;
   LifecycleState& state_;
   WallTime time_{};
+  uint32_t age_origin_ = 0;
 };
 
 }  // namespace rowan::volume

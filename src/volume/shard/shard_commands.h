@@ -7,6 +7,7 @@
 #include "base/feature_version.h"
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/topology.h"
 #include "rpc/schema/volume_move.h"
 #include "volume/backup/backup_commands.h"
 #include "volume/branch/branch_commands.h"
@@ -245,6 +246,26 @@ struct ForwardObjects {
   NodeId node;
   ObjectId target;
   std::vector<ObjectRange> objects;  // Each is a whole object.
+
+  // The rest needs feature version 5.
+  static constexpr size_t kBaseFieldCount = 3;
+  // The class of `target`. An object does not enter the default class unless `is_recall` is set, and does not enter
+  // another one while a recall under `policy_revision` holds it.
+  StorageClassId storage_class;
+  LogIndex policy_revision;
+  bool is_recall = false;
+  // If `target_size` is set, `objects` are only the part of `target` from `target_offset` on.
+  uint32_t target_offset = 0;
+  uint32_t target_size = 0;
+};
+
+// Keeps `objects` from leaving the default class for kRecallHoldDuration (cold_objects.h). Feature version 5.
+struct MarkRecalledObjects {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  LogIndex policy_revision;
+  std::vector<ObjectId> objects;
 };
 
 // Drops dead objects that have been deleted from the stores.
@@ -304,18 +325,17 @@ struct CountDirectoriesCommand {
   uint32_t inode_count = 0;
 };
 
-using ShardOperation =
-    std::variant<CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
-                 ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
-                 DeleteSnapshotCommand, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
-                 ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
-                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
-                 SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
-                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
-                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
-                 RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand,
-                 AdvanceCommitCommand, DeleteBranchRecordsCommand, CreateShardCloneCommand, BeginCompositeCommand,
-                 ExtendCompositeCommand, CountDirectoriesCommand, AdvanceTreeJobCommand, UnlinkHiddenInodesCommand>;
+using ShardOperation = std::variant<
+    CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
+    ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand, DeleteSnapshotCommand,
+    ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords, ForgetObjects, AdvanceMigration,
+    ReceiveVolumeCommand, SetSnapshotDeletedCommand, PurgeDeletedSnapshots, AcceptUnfinishedCommand,
+    BreakWriteLeaseCommand, ForwardObjects, SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand,
+    PurgeSnapshotCommand, RevertVolumeCommand, AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand,
+    SetUserQuotaCommand, DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords, CompareReplicasCommand,
+    RecordVolumeDeletionCommand, MarkIncompleteInodesCommand, SetTransactionModeCommand, AdvanceCommitCommand,
+    DeleteBranchRecordsCommand, CreateShardCloneCommand, BeginCompositeCommand, ExtendCompositeCommand,
+    CountDirectoriesCommand, AdvanceTreeJobCommand, UnlinkHiddenInodesCommand, MarkRecalledObjects>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

@@ -19,6 +19,7 @@
 #include "volume/operations/unfinished_files.h"
 #include "volume/operations/user_quotas.h"
 #include "volume/operations/write_leases.h"
+#include "volume/shard/cold_objects.h"
 #include "volume/shard/live_shard.h"
 #include "volume/shard/shard_migrations.h"
 #include "volume/tree/hidden_trees.h"
@@ -94,6 +95,7 @@ class CommandExecutor {
   Result<Empty> Execute(const CountDirectoriesCommand& command);
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
+  Result<Empty> Execute(const MarkRecalledObjects& command);
   Empty Execute(const CompareReplicasCommand& command);
   Result<Empty> Execute(const MarkIncompleteInodesCommand& command);
   Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
@@ -446,18 +448,35 @@ Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
   ObjectLifecycle& lifecycle = shard_.lifecycle;
   ROWAN_RETURN_IF_ERROR(lifecycle.CheckGeneration(command.node, command.target.generation));
   ROWAN_RETURN_IF_ERROR(lifecycle.CheckCommittable(command.target.generation, command.target));
-  StoredRange target{{command.target}};
+  StoredRange target{{command.target, command.target_offset}};
   for (const ObjectRange& source : command.objects) target.object_size += source.length;
+  if (command.target_size != 0) target.object_size = command.target_size;
+  ObjectTable& objects = volume->map.objects();
   uint64_t forwarded_bytes = 0;
   for (const auto& [object, offset, length] : command.objects) {
     target.range.length = length;
     // A later commit could name an unsealed object again, after its forward has gone with its last reference.
     const bool is_sealed = lifecycle.IsSealed(object) || !lifecycle.IsOwnGeneration(object.generation);
-    if (is_sealed && volume->map.objects().Forward(object, target)) forwarded_bytes += length;
+    // The leader may have chosen the object before a concurrent move or recall applied.
+    const ObjectRecord& record = objects.Load(object).value;
+    const bool may_enter_class = command.storage_class ? !IsHeldByRecall(record, command.policy_revision, time_)
+                                                       : !record.storage_class || command.is_recall;
+    if (is_sealed && may_enter_class && objects.Forward(object, target, command.storage_class)) {
+      forwarded_bytes += length;
+    }
     target.range.offset += length;
     shard_.cache.Trim();
   }
   return forwarded_bytes;
+}
+
+Result<Empty> CommandExecutor::Execute(const MarkRecalledObjects& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(command.volume));
+  for (const ObjectId& object : command.objects) {
+    volume->map.objects().MarkRecalled(object, command.policy_revision);
+    shard_.cache.Trim();
+  }
+  return Empty();
 }
 
 Empty CommandExecutor::Execute(const CompareReplicasCommand& command) {
@@ -482,7 +501,7 @@ Empty CommandExecutor::Execute(const ForgetObjects& command) {
 
 std::any ApplyCommand(LiveShard& shard, const ShardCommand& command) {
   shard.is_header_dirty = true;
-  shard.lifecycle.set_time(command.time);
+  shard.lifecycle.SetEntry(command.time, command.feature_version);
   CommandExecutor executor(shard, command);
   std::any result =
       std::visit([&](const auto& operation) { return std::any(executor.ExecuteOnce(operation)); }, command.operation);
