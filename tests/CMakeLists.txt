@@ -14,8 +14,8 @@ function(add_test_program name directory)
   endif()
 endfunction()
 
-foreach(layer base runtime rpc simulator cluster lease raft volume payload object_log store_client commit catalog store
-              meta reader gateway site client node monitor fuse nbd bench cli)
+foreach(layer base runtime rpc simulator cluster lease raft volume payload s3 object_log store_client commit catalog
+              store meta reader gateway site client node monitor fuse nbd bench cli)
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()
 # The catalog is tested against real shards.

@@ -21,6 +21,10 @@ as_root="env DEBIAN_FRONTEND=noninteractive"
 if echo " $missing " | grep -q " samba " && [ -d /run/systemd/system ]; then
   $as_root systemctl mask smbd.service nmbd.service samba-ad-dc.service
 fi
+# Likewise for Ceph, whose radosgw is the tests' S3 server.
+if echo " $missing " | grep -q " ceph-mon " && [ -d /run/systemd/system ]; then
+  $as_root systemctl mask ceph-crash.service
+fi
 # A failure of one package source need not prevent the installation.
 $as_root apt-get -qq update || true
 # shellcheck disable=SC2086
