@@ -71,6 +71,7 @@ enum class ErrorCause : uint8_t {
   kRetainedQuota,     // The mutation needs the allowance of a broken write lease.
   kMoveCancelled,     // With kNoSpace: the volume's move has been cancelled for good.
   kRevisionChanged,   // With kConflict: another request about the subject has applied first. See request_id.h.
+  kColdClassDown,  // With kUnavailable: the data's storage class is down or slow, so no other server would do better.
 };
 
 std::string_view GetErrorName(ErrorCode code);

@@ -86,7 +86,8 @@ class S3Server:
             "osd_pool_default_size": 1, "osd_pool_default_pg_num": 1, "osd_pool_default_pg_autoscale_mode": "off",
             "rgw_rados_pool_pg_num_min": 1, "rgw_frontends": f"beast endpoint=127.0.0.1:{self.port}",
             "rgw_thread_pool_size": 16, "rgw_override_bucket_index_max_shards": 1, "rgw_gc_max_objs": 1,
-            "rgw_lc_max_objs": 1, "rgw_enable_lc_threads": "false", "rgw_enable_apis": "s3", "ms_mon_client_mode": "crc",
+            "rgw_lc_max_objs": 1, "rgw_enable_lc_threads": "false", "rgw_enable_apis": "s3",
+            "ms_mon_client_mode": "crc",
             # Frees the memory of deleted objects.
             "rgw_gc_obj_min_wait": 30, "rgw_gc_processor_period": 30,
             **{f"{kind}_data": self.directory / "$name" for kind in ("mon", "osd", "rgw")},

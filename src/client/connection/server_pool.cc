@@ -98,7 +98,9 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   const bool is_same_on_every_server = error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld;
   const TimePoint progress_time = std::max(start_time_, pool_.last_completion_time_);
   const bool is_busy = error.code == ErrorCode::kOverloaded && pool_.runtime().Now() < progress_time + kOverloadTimeout;
-  if (!is_same_on_every_server && !is_busy) {
+  // Reads that wait for a cold class must not cost the others their server, their leases or their retries.
+  const bool is_cold = error.cause == ErrorCause::kColdClassDown;
+  if (!is_same_on_every_server && !is_busy && !is_cold) {
     pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= kSilenceTimeout);
   }
   const Duration io_timeout = pool_.options_.io_timeout;
@@ -107,7 +109,7 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (io_timeout != Duration::zero() && pool_.runtime().Now() - timeout_start_time_ >= io_timeout) co_return false;
   if (failure_count_ > 1) {
     co_await backoff_.Wait();
-    co_await pool_.retry_budget_.WaitForRetry();
+    if (!is_cold) co_await pool_.retry_budget_.WaitForRetry();
   }
   co_await pool_.failover_search_.Join();
   address_ = pool_.current_address_;
