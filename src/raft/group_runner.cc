@@ -11,6 +11,13 @@ constexpr Duration kMinApplyDuration = 1ms;
 constexpr Duration kMaxApplyDuration = 20ms;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMaxCheckpointDelay = 30s;
+// A busy leader sends a follower this many messages with entries in the time that one entry takes to commit. That adds
+// a twelfth to the mean, and bounds its packets however many gateways commit (journal/leader-packets.md).
+constexpr int kAppendsPerReplication = 6;
+constexpr size_t kMinPacedProposalCount = 4;
+// A shorter wait costs as much as the messages that it saves.
+constexpr Duration kMinAppendInterval = 200us;
+constexpr Duration kMaxAppendInterval = 8ms;
 
 }  // namespace
 
@@ -103,10 +110,10 @@ void GroupRunner::RunStep() {
   const bool is_preparing = core_->is_transferring() && prepare_transfer_ && !prepare_transfer_();
   core_->SetTransferDelayed(is_preparing);
   if (is_preparing && transfer_preparation_.size() == 0) transfer_preparation_.Spawn(PrepareTransfer());
+  const TimePoint now = host_.runtime.Now();
+  if (core_->is_leader()) core_->replicator().SetEntriesHeld(HoldEntries(now));
   RaftOutput output = core_->TakeOutput();
-  for (const OutgoingMessage& outgoing : output.messages) {
-    host_.rpc_client.Send(AddRouteKey(outgoing.address, config_.id.value()), outgoing.message);
-  }
+  SendMessages(output.messages, now);
   if (output.needs_write) write_needed_.NotifyAll();
   StartWitnessTasks(output);
   RecordCommitTimes(output.commit_index);
@@ -116,6 +123,7 @@ void GroupRunner::RunStep() {
   PublishLeadership();
   if (!core_->is_leader()) return snapshot_senders_.Cancel();
 
+  if (GetLeaderTerm()) round_meter_.RecordRounds(core_->replicator().round(), output.confirmed_round, now);
   if (std::exchange(confirmed_round_, output.confirmed_round) != output.confirmed_round) {
     read_progressed_.NotifyAll();
   }
@@ -124,11 +132,39 @@ void GroupRunner::RunStep() {
   }
 }
 
+bool GroupRunner::HoldEntries(TimePoint now) {
+  const Duration interval = std::min(replication_duration_ / kAppendsPerReplication, kMaxAppendInterval);
+  const TimePoint append_time = last_append_time_ + interval;
+  if (proposals_.size() - committed_proposal_count_ < kMinPacedProposalCount || interval < kMinAppendInterval ||
+      now >= append_time || core_->log().last_index() == last_appended_index_) {
+    append_timer_.reset();
+    return false;
+  }
+  if (!append_timer_) {
+    append_timer_.emplace(host_.runtime, append_time, [this] {
+      ScheduleStep();
+      append_timer_.reset();
+    });
+  }
+  return true;
+}
+
+void GroupRunner::SendMessages(const std::vector<OutgoingMessage>& messages, TimePoint now) {
+  for (const OutgoingMessage& outgoing : messages) {
+    host_.rpc_client.Send(AddRouteKey(outgoing.address, config_.id.value()), outgoing.message);
+    const auto* append = std::get_if<AppendRequest>(&outgoing.message.body);
+    if (append == nullptr || append->entries.empty()) continue;
+    last_append_time_ = now;
+    last_appended_index_ = core_->log().last_index();
+  }
+}
+
 void GroupRunner::RecordCommitTimes(LogIndex commit_index) {
   for (; committed_proposal_count_ < proposals_.size(); ++committed_proposal_count_) {
     Proposal& proposal = proposals_[committed_proposal_count_];
     if (proposal.position.index > commit_index) break;
     proposal.commit_time = replication_waits_.RecordSince(proposal.start_time);
+    replication_duration_ += (proposal.commit_time - proposal.start_time - replication_duration_) / 16;
   }
 }
 
@@ -176,6 +212,7 @@ void GroupRunner::PublishLeadership() {
   const Term term = GetLeaderTerm();
   if (std::exchange(published_leader_term_, term) == term) return;
   committed_proposal_count_ = 0;
+  round_meter_ = {};
   for (const Proposal& proposal : std::exchange(proposals_, {})) {
     proposal.result.Set(MakeError(ErrorCode::kOutcomeUnknown,
                                   "leadership of group {} ended before index {} was applied", config_.id,

@@ -17,6 +17,7 @@
 #include "raft/log_archive.h"
 #include "raft/raft_core.h"
 #include "raft/raft_host.h"
+#include "raft/round_meter.h"
 #include "raft/segmented_log.h"
 #include "raft/snapshot_transfer.h"
 #include "rpc/wait_histogram.h"
@@ -65,6 +66,7 @@ class GroupRunner : public RaftGroup {
   GroupMember GetRecentLeader() const override { return core_->HasRecentLeader() ? core_->leader() : GroupMember(); }
   Task<Result<std::any>> Propose(Buffer command) override;
   Task<Status> ConfirmLeadership() override;
+  Duration GetQueueingDelay() const override { return round_meter_.queueing_delay(); }
   std::vector<TermReport> ListExpectedTermReports() const override;
   void SetDesiredMembers(std::vector<GroupMember> members) override;
   void SetDesiredWitnesses(std::vector<GroupMember> stores) override;
@@ -104,6 +106,9 @@ class GroupRunner : public RaftGroup {
   void ScheduleStep();
   Task<> RunSteps();
   void RunStep();
+  // Returns whether this step keeps new entries for a later message, whose step it schedules.
+  bool HoldEntries(TimePoint now);
+  void SendMessages(const std::vector<OutgoingMessage>& messages, TimePoint now);
   void RecordCommitTimes(LogIndex commit_index);
   TimePoint GetApplyDeadline();
   void ApplyCommitted(LogIndex commit_index);
@@ -180,6 +185,11 @@ class GroupRunner : public RaftGroup {
   uint64_t confirmed_round_ = 0;
   std::deque<Proposal> proposals_;
   size_t committed_proposal_count_ = 0;  // The first ones, which have a `commit_time`.
+  RoundMeter round_meter_;
+  Duration replication_duration_{};  // Of recent proposals, until their commit.
+  TimePoint last_append_time_;       // Of the last message with entries.
+  LogIndex last_appended_index_;     // The end of the log at that time.
+  std::optional<Timer> append_timer_;
   uint64_t& applied_entry_count_;
   uint64_t& log_write_count_;
   WaitHistogram log_write_waits_{host_.runtime, "raft_log_write"};

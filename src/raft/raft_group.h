@@ -62,6 +62,8 @@ class RaftGroup {
   // applied of which a client can have learned before the call (StateMachine::IsReadOnFollowers). Concurrent calls
   // share rounds. Errors: kNotLeader, kUnavailable.
   virtual Task<Status> ConfirmLeadership() = 0;
+  // On the leader: by how much its recent quorum rounds have exceeded the shortest one.
+  virtual Duration GetQueueingDelay() const = 0;
   // On the leader: what each other voter answers to GetTermRequest for as long as it is in this term.
   virtual std::vector<TermReport> ListExpectedTermReports() const = 0;
 

@@ -170,7 +170,7 @@ void Replicator::SendToFollower(Follower& follower, LogIndex commit_index, const
     const bool is_window_open =
         follower.sent_index <= follower.durable_index || round_ == 1 || in_flight_bytes < options_.max_in_flight_bytes;
     const bool has_entries = !follower.is_probing && is_window_open && follower.sent_index < log_.last_index();
-    if (!std::exchange(follower.is_heartbeat_due, false) && !has_entries) return;
+    if (!std::exchange(follower.is_heartbeat_due, false) && (!has_entries || are_entries_held_)) return;
     AppendRequest request{.previous = log_.GetPosition(follower.sent_index),
                           .commit_index = commit_index,
                           .round = round_,

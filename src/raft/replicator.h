@@ -30,9 +30,12 @@ class Replicator {
   void DiscardAcknowledgements();
   // Sends new entries, and starts a round if one is due.
   void SendRequests(LogIndex commit_index, const Sender& send);
+  // While set, SendRequests sends entries only in the requests of a round.
+  void SetEntriesHeld(bool are_held) { are_entries_held_ = are_held; }
 
   // Returns a round that has not begun. It begins once no earlier read round is in flight, or at the next heartbeat.
   uint64_t RequestRound();
+  uint64_t round() const { return round_; }
   uint64_t GetConfirmedRound() const;
   // The highest index that is durable on a majority of the voters, and on all of them.
   LogIndex GetQuorumIndex() const;
@@ -118,6 +121,7 @@ class Replicator {
   uint64_t read_round_ = 0;
   bool is_round_due_ = true;
   bool is_read_waiting_ = false;
+  bool are_entries_held_ = false;
 };
 
 }  // namespace rowan

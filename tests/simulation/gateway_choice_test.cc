@@ -86,6 +86,34 @@ TEST_F(GatewayChoiceTest, BusyVolumeSpreadsBeyondItsHomeGateways) {
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
 }
 
+TEST_F(GatewayChoiceTest, CommitsOfManyGatewaysShareTheMessagesToFollowers) {
+  StartCluster({.gateway_count = 32});
+  std::vector<SimulatedClient*> clients;
+  for (const Endpoint& gateway : cluster_->ListEndpoints(NodeKind::kGateway)) {
+    clients.push_back(&MountVolume({.preferred_server = gateway.name}));
+  }
+  cluster_->simulator().SetNetworkLatency(20ms);
+  const auto create_files = [](SimulatedClient& client, size_t stream_index) -> Task<Status> {
+    for (size_t index = 0;; ++index) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await client.CreateFile(fmt::format("{}.{}", stream_index, index)));
+    }
+  };
+  for (size_t index = 0; index < 8 * clients.size(); ++index) {
+    Start(create_files(*clients[index % clients.size()], index));
+  }
+  cluster_->RunFor(1s);
+  const auto count_requests = [&](std::string_view method) {
+    return cluster_->GetMetric(fmt::format("rpc_requests_total{{method=\"{}\"}}", method));
+  };
+  const uint64_t initial_commit_count = count_requests("Commit");
+  const uint64_t initial_message_count = count_requests("RaftMessage");
+  cluster_->RunFor(1s);
+  const uint64_t commit_count = count_requests("Commit") - initial_commit_count;
+  const uint64_t message_count = count_requests("RaftMessage") - initial_message_count;
+  // Without pacing, each commit is sent to two followers, which also answer most of them singly.
+  EXPECT_LT(message_count, 5 * commit_count / 2);
+}
+
 TEST_F(GatewayChoiceTest, AdvisedMoveCostsFewProbes) {
   StartFarm();
   cluster_->simulator().SetNetworkLatency(10ms);

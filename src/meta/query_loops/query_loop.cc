@@ -121,7 +121,7 @@ Task<Result<ValidateResponse>> QueryLoop::HandleValidate(const PeerIdentity& pee
     response.answers[leased_indexes[index]].lease = confirmed->leases[index];
   }
   response.commit_point = confirmed->commit_point;
-  response.batch_interval = pacer_.RecordBatch(context_.runtime.Now());
+  response.batch_interval = std::max(pacer_.RecordBatch(context_.runtime.Now()), confirmed->batch_interval);
   if (!remainder) co_return response;
 
   ROWAN_CO_ASSIGN_OR_RETURN(ValidateResponse forwarded, *std::move(remainder));

@@ -30,6 +30,7 @@ Task<Result<std::vector<Result<ConfirmedValidation>>>> ReplicaService::ConfirmVa
   if (!leases) co_return group.MakeNotLeaderError();
   ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
   const ReadTicket next_ticket = IssueTicket();
+  const TimePoint now = context_.runtime.Now();
   std::vector<Result<ConfirmedValidation>> results;
   results.reserve(validations.size());
   for (const ReplicaValidation& validation : validations) {
@@ -39,8 +40,8 @@ Task<Result<std::vector<Result<ConfirmedValidation>>>> ReplicaService::ConfirmVa
       continue;
     }
     shard_.state().RecordStreamedSlices(validation.streamed_slices);
-    results.emplace_back(
-        ConfirmedValidation{shard_.GetCommitPoint(), GrantWithinBudget(*leases, validation), next_ticket});
+    results.emplace_back(ConfirmedValidation{shard_.GetCommitPoint(), GrantWithinBudget(*leases, validation),
+                                             next_ticket, service_.RecordReplicaBatch(now)});
   }
   co_return results;
 }

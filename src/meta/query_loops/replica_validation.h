@@ -34,6 +34,7 @@ struct ConfirmedValidation {
   CommitPoint commit_point;
   std::vector<std::optional<LeaseGrant>> leases;  // For each candidate.
   ReadTicket next_ticket;
+  Duration batch_interval{};  // As in ValidateResponse.
 };
 
 struct QueryLoopUpdate {

@@ -53,6 +53,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       drains(context.runtime, shard),
       lock_queues(context.runtime, shard, *recalls),
       pacer(options.max_batch_rate),
+      congestion_pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, *leases, expiry_monitor, payload, options),
       rewriter(context, shard.group().id(), payload),

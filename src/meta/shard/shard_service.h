@@ -34,6 +34,11 @@ class ShardService {
   // Query loops also call these two, with requests that they have decoded.
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
+  // Counts a batch that a query loop has answered, and returns the least interval for its response. Requires
+  // leadership.
+  Duration RecordReplicaBatch(TimePoint now) {
+    return leadership_->congestion_pacer.RecordBatch(now, shard_.group().GetQueueingDelay());
+  }
 
  private:
   // Exists while the shard leads. Destroying it cancels its tasks, so handlers keep no reference across a co_await.
@@ -48,7 +53,8 @@ class ShardService {
     std::shared_ptr<CutCoordinator> cuts;
     VolumeDrains drains;
     LockQueues lock_queues;
-    BatchPacer pacer;
+    BatchPacer pacer;  // Of this loop's own batches.
+    CongestionPacer congestion_pacer;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
     ObjectRewriter rewriter;
@@ -69,6 +75,9 @@ class ShardService {
   bool IsLeading() { return leadership_ && leadership_->term == shard_.group().GetLeaderTerm(); }
   // kNotLeader unless `group` is this shard, and this node leads it.
   Status CheckLeadership(GroupId group);
+
+  // As RecordReplicaBatch, for a batch that this loop handles.
+  Duration RecordBatch(TimePoint now) { return std::max(leadership_->pacer.RecordBatch(now), RecordReplicaBatch(now)); }
 
   // Proposes `command` once the leases on its volume have ended, and then revokes the volume's watches.
   template <typename Command>

@@ -93,7 +93,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   }
   leadership_->expiry_monitor.RecordMutations(request.mutations);
   request.is_space_low = shard_.group().IsSpaceLow();
-  const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
+  const Duration batch_interval = RecordBatch(context_.runtime.Now());
   if (auto probes = StartWriteLeaseProbes(leases->watches(), request.mutations); !probes.empty()) {
     are_keys_outdated = true;
     co_await leases->rounds().WaitForRounds(std::move(probes));

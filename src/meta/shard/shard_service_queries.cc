@@ -63,9 +63,8 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
   }
   if (request.polls_followers) response.expected_term_reports = shard_.group().ListExpectedTermReports();
   response.commit_point = shard_.GetCommitPoint();
-  response.batch_interval =
-      leadership.pacer.RecordBatch(validation_waits_.RecordSince(arrival_time, request.queries.size()));
-  response.allows_term_polls = leadership.pacer.IsLightlyLoaded();
+  response.batch_interval = RecordBatch(validation_waits_.RecordSince(arrival_time, request.queries.size()));
+  response.allows_term_polls = leadership.congestion_pacer.IsLightlyLoaded();
   co_return response;
 }
 
