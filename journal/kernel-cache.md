@@ -80,3 +80,33 @@ requests for a user who does not own the tree. Rule 3 needs only that a timeout 
 That start now sends 27,600 requests. 14,000 of them ask for the root's ACL, which the kernel never caches, because it creates that inode before INIT. `rm -r` of ten cached
 directories waited once. The price is the staleness after a suspend, which grew from 30 to 220 ms. The model let attributes get a timeout with any rest of the term,
 and made up for that by an earlier revocation than the code's. It now has the code's two margins.
+
+## Names only
+
+Timeouts of attributes left two wrong answers: [kernel-cache-start](bugs/mounts/kernel-cache-start.md), and any walk after a suspend.
+`fstat` of a directory depends on one kernel variable, `i_time`, which the caller's own thread sets whenever it next runs
+(`fuse_do_getattr` in `fs/fuse/dir.c`). So a directory at which a walk can start must have no timeout, and `chdir` and `O_PATH` make any directory one
+without a request.
+
+| Option | Outcome |
+|---|---|
+| Shorter timeouts | Reasoned. The window shrinks to one tick, and stays. |
+| No timeouts for the root and open directories | Reasoned. It misses working directories, `O_PATH` and `..`. |
+| Another process invalidates when the lease ends | Reasoned. A frozen control group stops it too. |
+| The gate at the start of each walk, above | It needs `/proc` for every call, and its prototype had five holes within 20 minutes. |
+| Timeouts only for names | Built. Each use of a name follows a GETATTR of its directory, at which the mount checks its lease. |
+
+No answer now depends on when a timeout ends, so the margins, the timer that edited a late reply, the cached ACLs and the rule about
+two unapplied replies are gone. The model lets the kernel's clock miss ticks, and fails with a timeout of attributes.
+A name is also revoked with the lease of its inode: `chmod` compares the caller with the owner that the last LOOKUP left in the kernel.
+Each timeout is in the retained memory, which closes the successor's gap above.
+
+The cost is most of the option's gain. The Python start above, for a user who does not own the tree, at a load average of 70 to 100:
+
+| | The mount's replies and notifications per start | Best of 3 starts |
+|---|---|---|
+| With timeouts of attributes (6f942216) | 24,994 | 0.6 s |
+| Names only | 284,550 | 3.2 s |
+| Without the option | 361,652 | 6.6 s |
+
+Software belongs in a release, whose mount the kernel caches exactly.

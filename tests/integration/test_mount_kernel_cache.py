@@ -1,4 +1,4 @@
-"""With --kernel-cache, the kernel caches busy directories. No change on another host may be missed because of that."""
+"""With --kernel-cache, the kernel caches the names of directories. No host may miss a change because of that."""
 
 import concurrent.futures
 import contextlib
@@ -56,24 +56,24 @@ def keep_walking(paths):
             stop_event.set()
 
 
-def count_reads(client):
+def count_replies(client):
     with open(f"/proc/{client.get_pid()}/io") as file:
-        return int(dict(line.split(": ") for line in file)["syscr"])
+        return int(dict(line.split(": ") for line in file)["syscw"])
 
 
 @pytest.mark.parametrize("options, is_cached", [(["--kernel-cache"], True), ([], False)])
-def test_walk_sends_no_request_per_component(shots_cluster, options, is_cached):
+def test_walk_sends_no_lookup_per_component(shots_cluster, options, is_cached):
     client = shots_cluster.mount("shots", *options)
     depth = 16
     path = client.path.joinpath(*["level"] * depth)
     path.mkdir(parents=True)
     make_cached(path)
-    read_counts = []
+    reply_counts = []
     for _ in range(WALK_COUNT):
-        start_count = count_reads(client)
+        start_count = count_replies(client)
         os.stat(path)
-        read_counts.append(count_reads(client) - start_count)
-    assert (min(read_counts) < depth) == is_cached
+        reply_counts.append(count_replies(client) - start_count)
+    assert (min(reply_counts) < 2 * depth) == is_cached
 
 
 @pytest.mark.parametrize("writer_index", [0, 1])
@@ -127,6 +127,20 @@ def test_paused_mount_does_not_answer_from_the_kernel(clients):
                 os.kill(reader.get_pid(), signal.SIGCONT)
             assert not exists.result()
             assert not (reader.path / name).exists()
+
+
+def test_paused_mount_shows_no_attributes_through_a_descriptor(clients):
+    """No timeout would be safe: the kernel starts it when the caller runs, and stops it during a suspend."""
+    reader = clients[0]
+    (reader.path / "directory").mkdir()
+    descriptor = os.open(reader.path / "directory", os.O_PATH)
+    time.sleep(1)  # Only a quiet directory gets the longest timeout.
+    acquire_leases(lambda: os.fstat(descriptor))
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(os.fstat, descriptor).result()
+        with pause_mount(reader):
+            assert not concurrent.futures.wait([executor.submit(os.fstat, descriptor)], timeout=0.3).done
+    os.close(descriptor)
 
 
 def try_rename(root, index):

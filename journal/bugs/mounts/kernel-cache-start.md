@@ -1,13 +1,13 @@
-# kernel-cache-start: a stopped mount and a starved caller can leave a directory's attributes stale
+# kernel-cache-start: a stopped mount and a starved caller left a directory's attributes stale
 
-**Found by** reasoning about [the kernel's cache](../../kernel-cache.md). It is open.
+**Found by** reasoning about [the kernel's cache](../../kernel-cache.md).
 
-**Cause.** The kernel starts the timeout of a reply only when its caller runs again. A running mount invalidates such attributes
-when their lease ends, and a stopped one cannot. Other directories are protected by the name that leads to them, but a walk uses no
+**Cause.** The kernel starts the timeout of a reply only when its caller runs again. A running mount invalidated such attributes
+when their lease ended, and a stopped one cannot. Other directories were protected by the name that leads to them, but a walk uses no
 name to reach the directory at which it starts.
 
-**No fix** short of giving attributes no timeout, which is the default: a FUSE reply has only a relative timeout.
+**Fix.** [Attributes get no timeout](../../kernel-cache.md#names-only). The same review found that a successor missed the timeout of a caller that was
+starved across the restart. It now inherits its predecessor's timeouts.
 
-**Test.** `test_starved_caller_of_a_paused_mount_sees_a_change_of_its_directory` is an expected failure, and passes without `--kernel-cache`.
-A real-time loop takes the caller's CPU from the reply until the lease has expired. That would starve other tests, so it runs only by its path,
-`tests/integration/check_starved_callers.py`.
+**Tests.** `test_paused_mount_shows_no_attributes_through_a_descriptor`, and both tests of `tests/integration/check_starved_callers.py`. Their
+real-time loop would starve other tests, so that file runs only by its path. All three failed before the fix.

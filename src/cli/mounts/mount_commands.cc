@@ -105,9 +105,9 @@ struct MountArguments {
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
     DeclareSelinuxContexts(command, mount.selinux_contexts);
-    command.AddFlag(
-        "--kernel-cache", mount.uses_kernel_cache,
-        "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
+    command.AddFlag("--kernel-cache", mount.uses_kernel_cache,
+                    "Let the kernel cache the names of directories: faster deep paths, but changing one delays walks "
+                    "by up to 0.2 s");
   }
 };
 

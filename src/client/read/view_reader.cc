@@ -184,7 +184,7 @@ std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& qu
   const AnswerCache::Entry* entry = leased_->FindAnswer(leased_->leases.BeginRead(), view_.volume, query);
   const Attributes* attributes = entry ? GetAttributes(entry->answer) : nullptr;
   if (attributes == nullptr) return std::nullopt;
-  return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.expiry().time};
+  return LeasedAttributes{*attributes, entry->ticket.keys};
 }
 
 std::optional<LeasedAttributes> ViewReader::FindHeldAttributes(const Query& query) {
@@ -192,7 +192,7 @@ std::optional<LeasedAttributes> ViewReader::FindHeldAttributes(const Query& quer
   const Attributes* attributes = entry && leased_->leases.Holds(entry->ticket) ? GetAttributes(entry->answer) : nullptr;
   if (attributes == nullptr) return std::nullopt;
   leased_->leases.KeepRenewing();
-  return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.expiry().time};
+  return LeasedAttributes{*attributes, entry->ticket.keys};
 }
 
 bool ViewReader::HasUnexpiredLeases() const { return leased_->leases.BeginRead().is_unexpired; }

@@ -14,7 +14,6 @@ namespace rowan {
 struct LeasedAttributes {
   Attributes attributes;
   LeaseKeys keys;
-  TimePoint expiry_time;
 };
 
 // Changes that this host has not committed yet, and that its own reads must include.

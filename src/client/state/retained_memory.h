@@ -51,6 +51,7 @@ enum class RecordKind : uint32_t {
   kMappableName,
   kCachedFile,
   kTransactionView,
+  kNameTimeout,
 };
 
 class RetainedRecord;

@@ -89,12 +89,6 @@ Status FuseConnection::ReplyWithData(fuse_req_t request, BufferList data) {
   return {};
 }
 
-void FuseConnection::SetReplyDeadline(TimePoint deadline, size_t timeout_offset) {
-  patch_next_reply_ = [=, this](const iovec& payload) {
-    reply_deadline_.emplace(static_cast<uint32_t*>(payload.iov_base)[timeout_offset / sizeof(uint32_t)], deadline);
-  };
-}
-
 ssize_t FuseConnection::WriteReply(int descriptor, iovec* parts, int part_count, void* connection) {
   const uint64_t id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   // A notification has no request id. It may come from a worker thread, which must not touch the connection.
@@ -123,9 +117,8 @@ void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
   }
   MutationJournal* const journal = file_system_->FindMutationJournal(request.header.nodeid);
   const bool has_mutations = journal != nullptr && journal->HasEntries(id);
-  const bool is_immediate = has_mutations || request.watched_reply || reply_deadline_;
+  const bool is_immediate = has_mutations || request.watched_reply;
   SendReply(request, parts, std::exchange(next_reply_data_, {}), is_immediate);
-  reply_deadline_.reset();
   if (has_mutations) journal->FinishRequest(id);
   if (request.watched_reply) request.watched_reply->is_written = true;
 }

@@ -13,7 +13,6 @@
 #include "fuse/device/interrupt_policy.h"
 #include "fuse/device/kernel.h"
 #include "fuse/device/removed_directories.h"
-#include "fuse/device/reply_deadline.h"
 #include "fuse/supervisor/mount_point.h"
 #include "runtime/synchronization.h"
 
@@ -82,9 +81,6 @@ class FuseConnection : public Kernel {
   void ReplyWithHandle(fuse_req_t request, fuse_file_info file, const fuse_entry_param* entry);
   // Keep the result while a file has a cached handle that can write.
   std::shared_ptr<void> AllowDirtyPages() const { return dirty_page_token_; }
-  // The next reply has a timeout below a second, whose nanoseconds are at `timeout_offset` in its payload. It loses
-  // that timeout if it is not written before `deadline`.
-  void SetReplyDeadline(TimePoint deadline, size_t timeout_offset);
 
   // False only if the kernel is certain to have no inode of `node`.
   virtual bool IsNodeCached(uint64_t /*node*/) { return true; }
@@ -152,7 +148,6 @@ class FuseConnection : public Kernel {
   // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
   std::function<void(const iovec&)> patch_next_reply_;
   BufferList next_reply_data_;
-  std::optional<ReplyDeadline> reply_deadline_;
   const std::shared_ptr<void> dirty_page_token_ = std::make_shared<Empty>();
   TaskGroup handlers_;
 };

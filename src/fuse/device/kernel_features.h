@@ -1,5 +1,5 @@
-// What the kernel has offered in its INIT request. libfuse 3.14 hides the newer flags, so they are read from the
-// message itself. Distributions backport features, so nothing depends on the kernel's version number.
+// The parts of the FUSE protocol that are newer than libfuse 3.14: the flags of INIT, and requests that are rewritten
+// for it. The flags are read from the kernel's own message, because distributions backport features.
 #pragma once
 
 #include <linux/fuse.h>

@@ -15,7 +15,6 @@ Task<Status> LiveFileSystem::LookUpHandle(fuse_req_t request, InodeId inode, std
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, co_await client_.reader().RunQuery(GetAttributesQuery{inode}));
   if (found.link_count == 0) co_return MakeError(ErrorCode::kStale);
   co_await kernel_permissions_.PrepareReply(found, open_files_.contains(inode));
-  if (S_ISDIR(found.mode)) co_await kernel_cache_.WaitForRevokedTimeouts(inode);
   co_return co_await ReplyWithFoundInode(request, found);
 }
 

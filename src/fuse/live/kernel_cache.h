@@ -1,23 +1,20 @@
-// Lets the kernel cache the leased directories of a live volume for up to 0.2 s, so that a path walk costs no
-// request per component. Files and absent names are never cached: every call on one reaches the mount.
+// Lets the kernel cache the names of a live volume's leased directories, so that a path component costs no LOOKUP.
+// Attributes, ACLs, files and absent names are never cached.
 //
-// The kernel starts a timeout only when the caller runs again, which can take any time. Until then the reply is
-// *unapplied*. But the kernel checks a directory's attributes before it uses a name in it, which gives these rules:
+// The kernel starts a timeout only when the caller runs again, which can take any time; until then the reply is
+// *unapplied*. Timeouts also stand still during a suspend. So no answer may depend on when one ends. Instead, each use
+// of a name follows a GETATTR of its directory in the same call, for the permission check:
 //
-//   1. A timeout is revoked with its lease, or shortly before that lease expires. A revocation invalidates the
-//      attributes of the directory, which for a name is its parent, and is acknowledged at once.
-//   2. Each reply with the attributes of a directory waits until its revoked timeouts have been applied and have
-//   expired.
-//   3. A directory's attributes and a name in it never have unapplied timeouts at the same time. So one of the two has
-//      expired when a lease of a stopped mount does.
-//   4. The kernel keeps no ACL of an open directory, because `fgetxattr` checks no attributes.
+//   1. A timeout is revoked with its lease, which is acknowledged at once, and while this host's leases have expired.
+//   2. The GETATTR of a directory waits until the revoked timeouts of its names have been applied and have expired.
+//   3. A successor inherits every timeout as a revoked one.
 //
 // journal/kernel-cache.md has the argument, and specs/kernel_cache.pml the model.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <set>
 
 #include "base/lru_cache.h"
 #include "client/read/view_reader.h"
@@ -30,26 +27,19 @@ namespace rowan {
 class KernelCache final : public ExternalCache {
  public:
   // `open_inodes` gets every revocation too.
-  KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& reader, bool is_enabled,
+  KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& reader, RetainedMemory* memory, bool is_enabled,
               ExternalCache& open_inodes);
-  ~KernelCache() override;
+  ~KernelCache() override { reader_.SetExternalCache(nullptr); }
 
-  // Each returns true if it has replied, with a timeout.
+  // Returns true if it has replied, with a timeout.
   bool TryReplyEntry(fuse_req_t request, const LookupQuery& lookup);
-  bool TryReplyAttributes(fuse_req_t request, InodeId inode);
-  // Returns true if the kernel may keep the ACL of `inode`, which is then dropped within the lease's term.
-  bool TryKeepAcl(InodeId inode);
-  void AddDirectoryHandle(InodeId directory);
-  void RemoveDirectoryHandle(InodeId directory);
   // For a request that its thread waits for. That thread has applied its previous reply.
   void RecordRequest(fuse_req_t request);
-  // Rule 2. It returns at once for an inode that has had no timeout.
+  // Rule 2. It returns at once for a directory in which no name has a timeout.
   Task<> WaitForRevokedTimeouts(InodeId directory);
   // Whether `lookup`, which has found `directory`, may be that of a rename's target whose source came from the kernel's
   // cache. The kernel would find one inode under both names, and return success without a request.
   Task<bool> MayBeTargetOfCachedSource(pid_t thread_id, LookupQuery lookup, InodeId directory);
-  // Makes every path walk through `directory` send a GETATTR, for the next second.
-  void Bypass(InodeId directory);
 
   bool TryDrop(LeaseKey key) override;
   Task<> Drop(std::vector<LeaseKey> keys) override;
@@ -58,21 +48,23 @@ class KernelCache final : public ExternalCache {
   }
 
  private:
-  enum class Subject : uint8_t { kName, kAttributes };
+  struct RetainedTimeout {
+    InodeId directory;
+    uint32_t thread_id = 0;
+  };
   // Of one reply.
   struct Timeout {
-    Subject subject;
-    LeaseKey key;
+    LeaseKeys keys;
     Duration duration;
-    TimePoint revocation_time;
     std::shared_ptr<const WatchedReply> reply;
     ThreadProgress progress;
+    RetainedRecord record;
+    bool is_revoked = false;
     std::optional<Duration> expiry;  // On CLOCK_MONOTONIC. Empty while the reply is unapplied.
   };
   struct Directory {
-    std::vector<std::shared_ptr<Timeout>> timeouts;  // Of its attributes, and of the names in it.
-    bool has_cached_acl = false;
-    TimePoint bypass_end_time = TimePoint::min();
+    std::vector<std::shared_ptr<Timeout>> timeouts;  // Of the names in it.
+    bool has_revoked_timeouts = false;
   };
   // The last name of a directory that has had a timeout.
   struct CachedName {
@@ -81,36 +73,29 @@ class KernelCache final : public ExternalCache {
     bool has_had_other_name = false;
   };
 
-  // Empty unless the request is for the usual node of `directory`, and the answer to `query` is a leased directory.
-  std::optional<LeasedAttributes> FindCacheable(InodeId directory, const Query& query);
-  // Null if there are too many.
-  Directory* UseDirectory(InodeId directory);
   // Zero if the reply should get none.
-  Duration ChooseTimeout(const LeasedAttributes& answer) const;
-  // Returns the timeout for the current reply, if it may have one.
-  std::optional<Duration> AddTimeout(pid_t thread_id, InodeId directory, Subject subject,
-                                     const LeasedAttributes& answer);
+  Duration ChooseTimeout(const Attributes& directory) const;
+  void IndexTimeout(InodeId directory, const Timeout& timeout);
+  void AddTimeout(InodeId directory, Timeout timeout);
   void RemoveExpiredTimeouts(Directory& directory);
   bool HasRevokedTimeouts(InodeId directory);
-  void RevokeTimeouts(InodeId inode, Directory& directory, LeaseKey key);
+  static void RevokeTimeouts(Directory& directory, LeaseKey key);
   void RevokeKey(LeaseKey key);
-  // The kernel also discards the reply to any GETATTR that it sent before the notification.
-  void InvalidateDirectory(InodeId inode, Directory& directory);
   Task<> RunSweeps();
 
   FuseConnection& connection_;
   const NodeMap nodes_;
   ViewReader& reader_;
+  RetainedMemory* const memory_;
   const bool is_enabled_;
-  // A successor knows neither the timeouts nor the open directories of its predecessor.
-  const bool is_successor_;
-  const TimePoint start_time_;
+  // Until then on CLOCK_MONOTONIC, the timeouts of a predecessor of version 0.4 may run, which retains none.
+  const Duration unretained_expiry_;
   ExternalCache& open_inodes_;
-  std::map<InodeId, Directory> directories_;
-  absl::flat_hash_map<LeaseKey, InodeId> directories_by_key_;
+  absl::flat_hash_map<InodeId, Directory> directories_;
+  size_t timeout_count_ = 0;
+  absl::flat_hash_map<LeaseKey, std::set<InodeId>> directories_by_key_;
   absl::flat_hash_map<pid_t, std::weak_ptr<Timeout>> last_timeouts_;  // By thread.
-  absl::flat_hash_map<InodeId, size_t> handle_counts_;
-  std::optional<TimePoint> last_delay_time_;  // When a reply last waited for a revoked timeout.
+  std::optional<TimePoint> last_delay_time_;                          // When a reply last waited for a revoked timeout.
   LruCache<InodeId, CachedName> cached_names_;
   TaskGroup sweeps_;
 };

@@ -46,7 +46,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       snapshots_(snapshots),
       watcher_(connection.runtime(), client, options.can_hold_leases,
                std::bind_front(&LiveFileSystem::UpdateKernel, this), page_cache_),
-      kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache, watcher_),
+      kernel_cache_(connection, nodes, client.reader(), client.retained_memory(), options.uses_kernel_cache, watcher_),
       page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this), client.retained_memory(),
                   std::bind_front(&InodeWatcher::HasOnlyLocalChanges, &watcher_)),
       mappable_files_(connection, nodes, client, page_cache_, options.mappable_patterns),
@@ -132,9 +132,6 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
     co_await kernel_cache_.WaitForRevokedTimeouts(rename->source_directory);
     co_await kernel_cache_.WaitForRevokedTimeouts(rename->target_directory);
   }
-  if (std::holds_alternative<SetAttributes>(operation) && result->attributes) {
-    co_await kernel_cache_.WaitForRevokedTimeouts(result->attributes->inode);
-  }
   const bool is_removed = result->attributes && result->attributes->link_count == 0;
   co_await watcher_.ReplaceReturnedLeases(is_removed ? result->attributes->inode : InodeId());
   co_return result;
@@ -170,7 +167,6 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   const bool is_in_alias = connection().GetCurrentNode() != nodes_.GetNode(lookup.directory);
   if (!is_in_alias) moved_directories_.RecordUse(caller.thread_id(), lookup.directory);
   Result<Attributes> found = co_await resolver_.AnswerLookup(caller, lookup);
-  if (found.code() == ErrorCode::kStale) kernel_cache_.Bypass(lookup.directory);
   if (found.code() == ErrorCode::kNotFound && lookup.name == kSnapshotListName) {
     co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
                                                nodes_.GetNode(lookup.directory));
@@ -178,7 +174,6 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
-  if (S_ISDIR(found->mode)) co_await kernel_cache_.WaitForRevokedTimeouts(found->inode);
   if (S_ISDIR(found->mode) &&
       (co_await kernel_cache_.MayBeTargetOfCachedSource(caller.thread_id(), lookup, found->inode) ||
        co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, is_in_alias, lookup.name,
@@ -245,7 +240,6 @@ Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, 
   const Attributes attributes = entry != nullptr ? entry->attributes : Attributes{.inode = inode};
   co_await watcher_.PrepareOpen(attributes, {});
   file.fh = current_task_context;
-  kernel_cache_.AddDirectoryHandle(inode);
   kernel_permissions_.AddHandle(inode, file.fh);
   watcher_.AddHandle(inode, file.fh, {}, attributes);
   fuse_reply_open(request, &file);
@@ -257,7 +251,7 @@ Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
   const InodeId inode(node);
   // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
-  if (IsAclName(name) && !kernel_cache_.TryKeepAcl(inode)) {
+  if (IsAclName(name)) {
     // An update enters the mount point, for which the kernel may need the root's ACL.
     if (!connection().IsRefreshThread(caller.thread_id())) co_await kernel_permissions_.WaitForUpdate(inode);
     if (const std::optional<Attributes> file = page_cache_.FindLastAttributes(inode)) {
@@ -331,10 +325,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   } else {
     co_await page_cache_.PrepareReply(attributes);
   }
-  if (S_ISDIR(attributes.mode)) {
-    co_await kernel_cache_.WaitForRevokedTimeouts(attributes.inode);
-    if (kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
-  }
+  if (S_ISDIR(attributes.mode)) co_await kernel_cache_.WaitForRevokedTimeouts(attributes.inode);
   if (write_pauses_.RecordCheck(attributes.inode, thread_id)) {
     kernel_permissions_.RecordUndisturbedCheck(attributes.inode);
   }

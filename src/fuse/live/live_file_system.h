@@ -45,7 +45,6 @@ class LiveFileSystem final : public FileSystem {
   bool was_change_refused() const { return was_change_refused_; }
   void ReleaseDirectory(InodeId inode, uint64_t handle) {
     kernel_permissions_.RemoveHandle(inode, handle);
-    kernel_cache_.RemoveDirectoryHandle(inode);
     watcher_.RemoveHandle(inode, handle);
   }
   // Call it before the first handler runs, once the connection has INIT and the requests that it repeats.

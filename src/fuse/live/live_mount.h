@@ -18,10 +18,9 @@ struct LiveMountOptions : MountOptions {
   bool has_all_volumes = false;
   // With `has_all_volumes`: a volume is detached once it has had no request for this long, and has no open file.
   Duration idle_timeout = 60s;
-  // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 90 times faster at
-  // depth 16, `ls -lR` twice as fast, and the render wave no faster. It is off by default because a directory may then
-  // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
-  // programs use deep paths (journal/kernel-cache.md).
+  // Lets the kernel cache the names of leased directories, which saves one of the two or three requests per path
+  // component. It is off by default because a change of such a directory delays the walks through its parent by up to
+  // 0.2 s. Turn it on for programs that use deep paths in a quiet tree (journal/kernel-cache.md).
   bool uses_kernel_cache = false;
   // The names of the files that allow MAP_SHARED: see MappableFiles.
   std::vector<std::string> mappable_patterns;
