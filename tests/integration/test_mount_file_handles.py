@@ -5,6 +5,7 @@ import errno
 import os
 import sys
 
+from harness import wait_until
 from mount_support import expect_errno, requires_root
 
 pytestmark = requires_root
@@ -70,3 +71,81 @@ def test_handle_of_another_source_or_a_snapshot_is_stale(shots_cluster):
         with expect_errno(errno.ESTALE):
             use_handle(root, get_handle(path), read_path)
         assert os.listdir(root)
+
+
+def test_handle_of_a_release_lasts_while_any_release_has_its_content(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    cluster.run("volume", "create", "assets")
+    live = cluster.mount("assets").path
+    (live / "show/textures").mkdir(parents=True)
+    for name in ("unchanged", "changed"):
+        (live / "show/textures" / name).write_text(f"first {name}")
+    cluster.run("release", "publish", "assets")
+    cluster.run("release", "publish", "other", "assets")
+    first, second = (cluster.mount_release("assets") for _ in range(2))
+    textures = "releases/1/assets/show/textures"
+    directory, unchanged, changed = (get_handle(first.path / textures / name) for name in ("", "unchanged", "changed"))
+    virtual_handles = {name: get_handle(first.path / name) for name in ("releases", "releases/1")}
+    (live / "show/textures/changed").write_text("second")
+    cluster.run("release", "publish", "assets")
+
+    assert use_handle(second.path, get_handle(first.path / "current/assets/show/textures/changed"), read_file) == b"second"
+    assert use_handle(second.path, changed, read_file) == b"first changed"
+    assert use_handle(second.path, directory, read_path) == str(second.path / textures)
+    assert use_handle(second.path, changed, os.fstat).st_ino == (first.path / textures / "changed").stat().st_ino
+    first.stop()
+    first.start()
+    for name, handle in virtual_handles.items():
+        assert use_handle(first.path, handle, read_path) == str(first.path / name)
+    for root in (live, cluster.mount_release("other").path):
+        with expect_errno(errno.ESTALE):
+            use_handle(root, unchanged, read_file)
+
+    def read_after_retirement(descriptor):
+        """The handle was resolved in release 2, and no directory of that is in use."""
+        first.kill_server()
+        cluster.run("release", "publish", "assets")
+        cluster.run("release", "retain", "assets", 1)
+        wait_until(lambda: len(cluster.run_json("release", "list", "assets")) == 1, "two releases are retired")
+        return read_file(descriptor)
+
+    assert use_handle(first.path, unchanged, read_after_retirement) == b"first unchanged"
+    third = cluster.mount_release("assets").path
+    for handle in (changed, directory):
+        with expect_errno(errno.ESTALE):
+            use_handle(third, handle, read_path)
+
+
+def test_handle_names_its_file_or_none_after_a_revert_and_in_snapshots_and_clones(shots_cluster):
+    live = shots_cluster.mount("shots").path
+    (live / "show/shot").mkdir(parents=True)
+    (live / "show/shot/frame").write_text("monday")
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    (live / "later").write_text("later")
+    shots_cluster.run("snapshot", "create", "shots", "tuesday")
+    frame, later = get_handle(live / "show/shot/frame"), get_handle(live / "later")
+    first, second = (shots_cluster.mount("shots@monday:/show").path for _ in range(2))
+    old_shot, old_frame = get_handle(first / "shot"), get_handle(first / "shot/frame")
+    assert use_handle(second, old_frame, read_file) == b"monday"
+    assert use_handle(second, old_shot, read_path) == str(second / "shot")
+
+    shots_cluster.run("volume", "revert", "shots", "monday", "--yes")
+    shots_cluster.run("volume", "clone", "shots@tuesday", "clone")
+    (live / "newest").write_text("newest")
+    reverted, clone, tuesday = (shots_cluster.mount(source).path for source in ("shots", "clone", "shots@tuesday:/show"))
+    assert use_handle(reverted, frame, read_file) == b"monday"
+    for root, handle in ((reverted, later), (clone, frame), (tuesday, old_shot), (second, frame)):
+        with expect_errno(errno.ESTALE):
+            use_handle(root, handle, read_path)
+
+
+def test_outage_does_not_make_a_handle_stale(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    writer = cluster.mount("shots").path
+    (writer / "frame").touch()
+    handle = get_handle(writer / "frame")
+    root_descriptor = os.open(cluster.mount("shots", "--io-timeout", 5).path, os.O_RDONLY)
+    cluster.kill_nodes("gateway-0")
+    assert LIBC.open_by_handle_at(root_descriptor, handle, os.O_RDONLY) < 0 and ctypes.get_errno() == errno.ENOMEM
+    os.close(root_descriptor)

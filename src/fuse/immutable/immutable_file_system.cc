@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/checksum.h"
+#include "fuse/device/handle_lookup.h"
 #include "fuse/immutable/virtual_directory.h"
 
 namespace rowan {
@@ -17,6 +18,10 @@ struct RetainedNode {
   uint64_t parent = 0;
   uint64_t request_id = 0;
   std::vector<View> views;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  uint64_t inode_number = 0;  // 0 if it is `id`.
+  uint64_t handle_seed = 0;   // Only the root has it.
 };
 
 ImmutableFileSystem& GetFileSystem(fuse_req_t request) {
@@ -35,9 +40,9 @@ Task<Status> ImmutableFileSystem::RunOnAnyTree(fuse_req_t request, fuse_ino_t no
   while (true) {
     const Result<InodeLocation> location = LocateInode(node);
     const Status status = co_await (this->*kHandler)(request, node, arguments...);
-    if (status.code != ErrorCode::kStale || !location.ok() || !RecordStaleTree(node, location->reader)) {
-      co_return status;
-    }
+    if (status.code != ErrorCode::kStale) co_return status;
+    if (location.ok() && RecordStaleTree(node, location->reader)) continue;
+    ROWAN_CO_RETURN_IF_ERROR(co_await AddAnotherTree(node));
   }
 }
 
@@ -61,8 +66,7 @@ bool ImmutableFileSystem::OwnsReader(const Attributes& attributes) {
 
 // For ENOSYS the kernel stops sending the request, and keeps its caches across opens.
 fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
-  fuse_lowlevel_ops operations{.lookup = kCallback<&FileSystem::Lookup>,
-                               .getattr = kCallback<&FileSystem::GetAttributes>,
+  fuse_lowlevel_ops operations{.getattr = kCallback<&FileSystem::GetAttributes>,
                                .readlink = StartOnAnyTree<&FileSystem::ReadSymlink>,
                                .read = StartOnAnyTree<&FileSystem::Read>,
                                .readdir = kCallback<&FileSystem::ReadEntries<false>>,
@@ -71,6 +75,12 @@ fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
                                .listxattr = StartOnAnyTree<&FileSystem::ListXattrs>,
                                .readdirplus = kCallback<&FileSystem::ReadEntries<true>>,
                                .lseek = StartOnAnyTree<&FileSystem::Seek>};
+  operations.lookup = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    if (!IsHandleLookup(name)) return kCallback<&FileSystem::Lookup>(request, directory, name);
+    FuseConnection::FromRequest(request).StartHandler(
+        request, RequestKind::kQuery,
+        RunHandleLookup(request, GetFileSystem(request).LookUpHandle(request, directory, name)));
+  };
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
   operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
     const fuse_file_info directory{.keep_cache = 1, .cache_readdir = 1};
@@ -112,11 +122,16 @@ ImmutableFileSystem::Node& ImmutableFileSystem::FindOrAddNode(fuse_ino_t id) {
   return entry->second;
 }
 
-void ImmutableFileSystem::RetainNode(fuse_ino_t id, Node& node) {
+void ImmutableFileSystem::RetainNode(fuse_ino_t id, Node& node) const {
   RetainedNode retained{
       id, {node.key.begin(), node.key.end()}, node.attributes, node.lookup_count, node.parent, current_task_context};
   for (const auto& known : node.readers) {
     if (const auto reader = known.lock()) retained.views.push_back(reader->view());
+  }
+  if (id == FUSE_ROOT_ID) {
+    retained.handle_seed = handle_seed_;
+  } else if (handle_seed_ != 0) {
+    retained.inode_number = GetInodeNumber(node.key);
   }
   node.record.Store(retained);
 }
@@ -131,7 +146,11 @@ void ImmutableFileSystem::InheritNodes(const std::function<std::shared_ptr<ViewR
                                         .record = std::move(record),
                                         .counted_request_id = retained.request_id};
     std::ranges::copy(retained.key, node.key.begin());
-    if (retained.id != FUSE_ROOT_ID) node_ids_.InheritId(HashKey(node.key), retained.id);
+    if (retained.id == FUSE_ROOT_ID) {
+      handle_seed_ = retained.handle_seed;
+    } else {
+      node_ids_.InheritId(HashKey(node.key), retained.inode_number != 0 ? retained.inode_number : retained.id);
+    }
     for (const View view : retained.views) {
       std::shared_ptr<ViewReader>& reader = readers[view];
       if (!reader) reader = create_reader(view);
@@ -162,12 +181,25 @@ uint64_t ImmutableFileSystem::HashKey(const NodeKey& key, uint64_t seed) {
 }
 
 fuse_ino_t ImmutableFileSystem::GetNodeId(const NodeKey& key) const {
-  // Another seed resolves a collision of all 64 bits.
+  // Another seed resolves a collision.
   for (uint64_t seed = 0;; ++seed) {
-    const fuse_ino_t id = node_ids_.AssignId(HashKey(key, seed));
+    const fuse_ino_t id = handle_seed_ != 0 ? MakeStableNodeId(key, seed) : node_ids_.AssignId(HashKey(key, seed));
     const Node* node = FindNode(id);
     if (node == nullptr || node->key == key) return id;
   }
+}
+
+uint64_t ImmutableFileSystem::GetInodeNumber(fuse_ino_t id, const NodeKey& key) const {
+  return handle_seed_ != 0 && id != FUSE_ROOT_ID ? GetInodeNumber(key) : id;
+}
+
+fuse_entry_param ImmutableFileSystem::MakeNodeEntry(const NodeKey& key, const Attributes& attributes,
+                                                    fuse_ino_t id) const {
+  fuse_entry_param entry = MakeEntry(attributes, id, GetAttributeTimeout(attributes));
+  entry.attr.st_ino = GetInodeNumber(id, key);
+  entry.generation = ComputeGeneration(key, attributes);
+  entry.entry_timeout = GetEntryTimeout(key);
+  return entry;
 }
 
 const ImmutableFileSystem::Node* ImmutableFileSystem::FindNode(fuse_ino_t node) const {
@@ -184,16 +216,19 @@ fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey
     node.attributes = attributes;
     if (OwnsReader(attributes)) node.reader = reader;
   }
-  node.parent = parent;
-  node.name = name;
-  const std::shared_ptr<ViewReader>& tree = node.reader ? node.reader : reader;
+  if (parent != kUnknownParent) {
+    node.parent = parent;
+    node.name = name;
+  }
+  AddTree(node, node.reader ? node.reader : reader);
+  RetainNode(id, node);
+  return MakeNodeEntry(key, node.attributes, id);
+}
+
+void ImmutableFileSystem::AddTree(Node& node, const std::shared_ptr<ViewReader>& tree) {
   const auto is_obsolete = [&](const auto& known) { return known.expired() || known.lock() == tree; };
   node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
   node.readers.push_back(tree);
-  RetainNode(id, node);
-  fuse_entry_param entry = MakeEntry(node.attributes, id, GetAttributeTimeout(node.attributes));
-  entry.entry_timeout = GetEntryTimeout(key);
-  return entry;
 }
 
 bool ImmutableFileSystem::UpdateListing(fuse_ino_t directory, std::string_view listing) {
@@ -263,13 +298,16 @@ Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t director
 Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info) {
   const Node* node = FindNode(id);
   if (node == nullptr) co_return MakeError(ErrorCode::kStale);
-  co_return ReplyAttributes(request, node->attributes, id, GetAttributeTimeout(node->attributes));
+  co_return ReplyAttributes(request, node->attributes, GetInodeNumber(id, node->key),
+                            GetAttributeTimeout(node->attributes));
 }
 
 Task<Status> ImmutableFileSystem::ReadDirectory(fuse_ino_t id, DirectoryReply reply) {
   const Node* node = FindNode(id);
   if (node == nullptr) co_return MakeError(ErrorCode::kStale);
-  reply.AddDotEntries(id, node->parent);
+  const Node* parent = FindNode(node->parent);
+  reply.AddDotEntries(GetInodeNumber(id, node->key),
+                      parent != nullptr ? GetInodeNumber(node->parent, parent->key) : node->parent);
   co_return co_await ListDirectory(id, std::move(reply));
 }
 
@@ -284,7 +322,7 @@ Task<Status> ImmutableFileSystem::ListDirectory(fuse_ino_t directory, DirectoryR
     const auto& [name, cookie, attributes] = listed.entries[index];
     const auto next_offset = directory_offsets().AssignOffset(listed.entries, index, listed.is_last);
     const NodeKey key = MakeChildKey(directory_key, attributes);
-    fuse_entry_param entry = MakeEntry(attributes, GetNodeId(key), kUnlimitedCacheTimeout);
+    const fuse_entry_param entry = MakeNodeEntry(key, attributes, GetNodeId(key));
     if (!next_offset || !reply.Add(name, entry, *next_offset)) break;
     if (reply.has_attributes()) AddLookup(directory, key, attributes, location.reader, name);
   }

@@ -1,7 +1,7 @@
 // Trees of snapshots, which the kernel caches without limit: names, absent names, attributes, listings, symlinks and
 // pages. Opening and closing send no request, so a warm access never reaches this process.
 //
-// A node id, which is also st_ino, is a hash of what the node shows. A file that is unchanged between two trees is one
+// A node id and st_ino are hashes of what the node shows. A file that is unchanged between two trees is one
 // node, with one page cache; a directory belongs to one tree. A node lives until the kernel forgets it. An open file,
 // mapping or working directory keeps the directories above it in the kernel, and so keeps its tree's reader alive.
 #pragma once
@@ -21,12 +21,15 @@ namespace rowan {
 
 class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
  public:
-  static constexpr unsigned kCapabilities =
-      FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
+  static constexpr unsigned kCapabilities = FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS |
+                                            FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_EXPORT_SUPPORT;
 
   explicit ImmutableFileSystem(FuseConnection& connection, NodeIdTable node_ids = NodeIdTable())
       : FileSystem(connection), node_ids_(std::move(node_ids)) {}
 
+  // Makes file handles valid in every mount with the same `source`, and in no other. Otherwise a node id is the node's
+  // st_ino. Call it before nodes are inherited: a predecessor's choice replaces this one.
+  void EnableFileHandles(std::string_view source);
   // Shows a directory of `reader`'s tree at the mount point. A successor inherits it, and does not run
   // `find_directory`.
   Task<Status> SetRootTree(std::shared_ptr<ViewReader> reader, Task<Result<InodeId>> find_directory);
@@ -54,10 +57,18 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
     uint64_t counted_request_id = 0;
   };
 
+  struct FoundNode {
+    NodeKey key{};
+    Attributes attributes;
+    std::shared_ptr<ViewReader> reader;
+  };
+
   static NodeKey MakeDirectoryKey(VolumeId volume, InodeId inode, ReleaseNumber release) {
     return {volume.value(), inode.value(), release.value()};
   }
   fuse_ino_t GetNodeId(const NodeKey& key) const;
+  // The st_ino.
+  uint64_t GetInodeNumber(const NodeKey& key) const { return node_ids_.AssignId(HashKey(key)); }
   const Node* FindNode(fuse_ino_t node) const;
   void SetRoot(const Attributes& attributes, const NodeKey& key, std::shared_ptr<ViewReader> reader);
   // Takes over the nodes that the kernel has from the predecessor.
@@ -82,7 +93,27 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
 
+  // immutable_file_handles.cc. kStale means that there is no such node.
+  // A `seed` other than 0 resolves a collision, and gives an id that no other mount resolves.
+  static fuse_ino_t MakeStableNodeId(const NodeKey& key, uint64_t seed = 0);
+  static Task<Result<FoundNode>> FindInTree(fuse_ino_t id, std::shared_ptr<ViewReader> reader, ReleaseNumber release);
+  virtual Task<Result<FoundNode>> ResolveNodeId(fuse_ino_t id, bool may_use_cache);
+  virtual Task<Result<FoundNode>> FindParent(NodeKey key, std::shared_ptr<ViewReader> reader);
+  // Whether the node has the same times in every mount.
+  virtual bool HasFixedTimes(const NodeKey& /*key*/) const { return true; }
+
  private:
+  // For AddLookup: the lookup has no name.
+  static constexpr fuse_ino_t kUnknownParent = 0;
+
+  // `name` is "." or "..".
+  Task<Status> LookUpHandle(fuse_req_t request, fuse_ino_t id, std::string name);
+  // For a file whose trees are gone. One that was opened by its handle keeps no directory in the kernel.
+  Task<Status> AddAnotherTree(fuse_ino_t id);
+  uint32_t ComputeGeneration(const NodeKey& key, const Attributes& attributes) const;
+  fuse_entry_param MakeNodeEntry(const NodeKey& key, const Attributes& attributes, fuse_ino_t id) const;
+  uint64_t GetInodeNumber(fuse_ino_t id, const NodeKey& key) const;
+  static void AddTree(Node& node, const std::shared_ptr<ViewReader>& tree);
   const Attributes* FindFixedAttributes(fuse_ino_t node) const override;
   Task<Result<std::string>> QueryXattr(fuse_ino_t node, std::string name) override;
   Task<Result<std::vector<std::string>>> QueryXattrNames(fuse_ino_t node) override;
@@ -97,12 +128,13 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   static uint64_t HashKey(const NodeKey& key, uint64_t seed = 0);
   static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
   Node& FindOrAddNode(fuse_ino_t id);
-  static void RetainNode(fuse_ino_t id, Node& node);
+  void RetainNode(fuse_ino_t id, Node& node) const;
   static bool IsAlreadyCounted(Node& node);
   Task<Status> ReadDirectory(fuse_ino_t node, DirectoryReply reply) override;
 
   absl::node_hash_map<fuse_ino_t, Node> nodes_;
   mutable NodeIdTable node_ids_;  // A key's id never changes, so assigning it is no visible change.
+  uint64_t handle_seed_ = 0;      // 0 without file handles.
   DirectoryCache directories_;
   std::set<std::weak_ptr<ViewReader>, std::owner_less<>> stale_trees_;
 };

@@ -33,17 +33,18 @@ std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}",
 }  // namespace
 
 ReleaseFileSystem::ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites,
-                                     ReleaseContent& content, std::string channel_key)
+                                     ReleaseContent& content, const std::string& channel_key)
     : ImmutableFileSystem(connection),
       device_(connection),
       client_(client),
       sites_(sites),
       content_(content),
       mount_time_(runtime().GetWallTime()),
-      pins_(runtime(), &connection.retained_memory(), std::move(channel_key)),
+      pins_(runtime(), &connection.retained_memory(), channel_key),
       job_tag_(ComputeJobTag(connection.options().mount_point)),
       open_releases_(connection.runtime(), connection.options().mount_point) {
   directories().SetSites(sites);
+  EnableFileHandles(channel_key);
 }
 
 // Pinned jobs outlive the mount, and continue on its successor.
@@ -71,6 +72,8 @@ Task<> ReleaseFileSystem::RestoreState() {
 
 void ReleaseFileSystem::UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases) {
   is_resolution_stalled_ = false;
+  listed_releases_ = releases;
+  std::erase_if(handle_trees_, [&](const auto& entry) { return std::ranges::count(releases, entry.first) == 0; });
   release_listing_.clear();
   for (const ReleaseNumber number : releases) release_listing_ += FormatLinkTarget(number);
   const fuse_ino_t release_list = GetNodeId(MakeKey(NodeKind::kReleaseList));
@@ -108,9 +111,18 @@ Task<Status> ReleaseFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory,
   if (kind == NodeKind::kRelease) co_return co_await LookUpVolume(request, directory, number, std::move(name));
   if (name == kCurrentName) co_return co_await LookUpCurrent(request);
   if (name != kReleaseListName) co_return ReplyAbsent(request);
+  co_return ReplyEntry(request,
+                       AddLookup(directory, MakeKey(NodeKind::kReleaseList), MakeReleaseListAttributes(), nullptr));
+}
+
+Attributes ReleaseFileSystem::MakeReleaseListAttributes() const {
   Attributes attributes = MakeVirtualDirectoryAttributes(mount_time_);
   RecordListing(attributes, release_listing_, runtime().GetWallTime());
-  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kReleaseList), attributes, nullptr));
+  return attributes;
+}
+
+Attributes ReleaseFileSystem::MakeLinkAttributes(ReleaseNumber number) const {
+  return MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
 }
 
 Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
@@ -129,8 +141,7 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
     ROWAN_CO_ASSIGN_OR_RETURN(number, current);
   }
   releases_[number].last_lookup_time = runtime().Now();
-  const Attributes attributes =
-      MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
+  const Attributes attributes = MakeLinkAttributes(number);
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kCurrentLink, number), attributes, nullptr);
   entry.entry_timeout = 0;
   current_links_.AddLink(number, entry);
@@ -141,8 +152,7 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
 Status ReleaseFileSystem::ReplyWithDeferredLink(fuse_req_t request) {
   ReleaseNumber index;
   while (FindNode(GetNodeId(MakeKey(NodeKind::kDeferredLink, index))) != nullptr) ++index;
-  const Attributes attributes =
-      MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(ReleaseNumber(UINT64_MAX)).size());
+  const Attributes attributes = MakeLinkAttributes(ReleaseNumber(UINT64_MAX));
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kDeferredLink, index), attributes, nullptr);
   entry.entry_timeout = entry.attr_timeout = 0;
   return ReplyEntry(request, entry);
@@ -188,29 +198,34 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
   uint64_t value = 0;
   if (!absl::SimpleAtoi(name, &value) || value == 0 || name != std::to_string(value)) co_return ReplyAbsent(request);
   const ReleaseNumber number(value);
-  if (!IsKnownToKernel(number)) {
-    const pid_t thread_id = fuse_req_ctx(request)->pid;
-    const ReleaseNumber pinned_release = pins_.FindPinnedRelease(thread_id);
-    const bool is_pinned = pinned_release == number;
-    Result<Release> release = co_await client_.GetRelease(number, /*is_in_use=*/is_pinned);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const ReleaseNumber pinned_release = IsKnownToKernel(number) ? ReleaseNumber() : pins_.FindPinnedRelease(thread_id);
+  const bool is_pinned = pinned_release == number;
+  const Result<Attributes> attributes = co_await LoadRelease(number, is_pinned);
+  if (attributes.code() == ErrorCode::kNotFound) {
     // Neither a job whose release ended during a remount or after the loss of its pin, nor a path walk whose release
     // ended after it had resolved `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
     const bool was_current =
         FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr || deferred_releases_.contains(number);
-    if (release.code() == ErrorCode::kNotFound &&
-        (is_pinned || was_current || (!pinned_release && HasJobTag(thread_id, job_tag_, pins_.has_had_pins())))) {
+    if (is_pinned || was_current || (!pinned_release && HasJobTag(thread_id, job_tag_, pins_.has_had_pins()))) {
       co_return MakeError(ErrorCode::kStale);
     }
-    ROWAN_CO_RETURN_IF_ERROR(release);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(attributes);
+  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), *attributes, nullptr));
+}
+
+Task<Result<Attributes>> ReleaseFileSystem::LoadRelease(ReleaseNumber number, bool is_pinned) {
+  if (!IsKnownToKernel(number)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(Release release, co_await client_.GetRelease(number, /*is_in_use=*/is_pinned));
     ReleaseUse& use = releases_[number];
     if (!use.release) use.record = {&connection().retained_memory(), RecordKind::kRelease};
-    use.record.Store(*release);
-    use.release = *std::move(release);
+    use.record.Store(release);
+    use.release = std::move(release);
     use.last_lookup_time = runtime().Now();
     UpdateTreeRanks();
   }
-  const Attributes attributes = MakeVirtualDirectoryAttributes(releases_.at(number).release->creation_time);
-  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), attributes, nullptr));
+  co_return MakeVirtualDirectoryAttributes(releases_.at(number).release->creation_time);
 }
 
 Task<Status> ReleaseFileSystem::LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number,
@@ -231,13 +246,13 @@ Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryRep
   if (kind == NodeKind::kReleaseList) co_return co_await ListReleases(directory, std::move(reply));
   uint64_t cookie = kFirstCookie;
   if (kind == NodeKind::kRoot) {
-    reply.AddSortedEntry(kCurrentName, GetNodeId(MakeKey(NodeKind::kCurrentLink)), S_IFLNK, cookie);
-    reply.AddSortedEntry(kReleaseListName, GetNodeId(MakeKey(NodeKind::kReleaseList)), S_IFDIR, cookie + 1);
+    reply.AddSortedEntry(kCurrentName, GetInodeNumber(MakeKey(NodeKind::kCurrentLink)), S_IFLNK, cookie);
+    reply.AddSortedEntry(kReleaseListName, GetInodeNumber(MakeKey(NodeKind::kReleaseList)), S_IFDIR, cookie + 1);
   } else {
     for (const ReleasedVolume& volume : releases_.at(number).release->volumes) {
       const NodeKey key = MakeDirectoryKey(volume.view.volume, kRootInode, number);
       // A release does not say which of its volumes are block volumes, so the type is DT_UNKNOWN.
-      reply.AddSortedEntry(volume.name, GetNodeId(key), /*mode=*/0, cookie++);
+      reply.AddSortedEntry(volume.name, GetInodeNumber(key), /*mode=*/0, cookie++);
     }
   }
   co_return reply.Send();
@@ -252,8 +267,8 @@ Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryRepl
     if (IsKnownToKernel(number)) numbers.insert(number);
   }
   for (const ReleaseNumber number : numbers) {
-    const fuse_ino_t node = GetNodeId(MakeKey(NodeKind::kRelease, number));
-    reply.AddSortedEntry(std::to_string(number.value()), node, S_IFDIR, kFirstCookie + number.value());
+    const uint64_t inode_number = GetInodeNumber(MakeKey(NodeKind::kRelease, number));
+    reply.AddSortedEntry(std::to_string(number.value()), inode_number, S_IFDIR, kFirstCookie + number.value());
   }
   // The kernel caches every listing of this mount, and starts to use one at the empty reply that ends it. This is the
   // one directory that changes, so its cached pages are dropped first.
@@ -387,7 +402,8 @@ std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<Rel
 
 Task<> ReleaseFileSystem::DropIdleEntries(std::vector<ReleaseNumber> numbers) {
   std::map<uint64_t, ReleaseNumber> releases_by_inode;
-  for (const ReleaseNumber number : numbers) releases_by_inode[GetNodeId(MakeKey(NodeKind::kRelease, number))] = number;
+  for (const ReleaseNumber number : numbers)
+    releases_by_inode[GetInodeNumber(MakeKey(NodeKind::kRelease, number))] = number;
   const std::set<ReleaseNumber> attached_releases =
       co_await open_releases_.ListAttachedReleases(std::move(releases_by_inode));
   for (const ReleaseNumber number : attached_releases) std::erase(numbers, number);

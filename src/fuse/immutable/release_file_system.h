@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "base/lru_cache.h"
 #include "client/jobs/open_releases.h"
 #include "client/jobs/process_pins.h"
 #include "client/release/job_tracer.h"
@@ -24,7 +25,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
  public:
   // `channel_key` is as for ProcessPins.
   ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites, ReleaseContent& content,
-                    std::string channel_key);
+                    const std::string& channel_key);
   ~ReleaseFileSystem() override;
 
   // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
@@ -54,6 +55,15 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
     bool is_retiring = false;  // Or retired.
   };
 
+  using Trees = std::vector<std::shared_ptr<ViewReader>>;
+  struct ResolvedHandle {
+    FoundNode node;
+    ReleaseNumber release;
+  };
+
+  // About 16 MiB.
+  static constexpr size_t kMaxResolvedHandleCount = 65536;
+
   static NodeKey MakeKey(NodeKind kind, ReleaseNumber release = {});
   // Empty for a node of a volume.
   std::optional<std::pair<NodeKind, ReleaseNumber>> DescribeNode(fuse_ino_t node) const;
@@ -65,6 +75,10 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Result<ReleaseNumber>> ResolveDeferredLink();
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name);
+  // Prepares the node releases/`number`, and returns its attributes.
+  Task<Result<Attributes>> LoadRelease(ReleaseNumber number, bool is_pinned);
+  Attributes MakeReleaseListAttributes() const;
+  Attributes MakeLinkAttributes(ReleaseNumber number) const;
   Task<Status> LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number, std::string name);
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
   Task<Status> ListReleases(fuse_ino_t directory, DirectoryReply reply);
@@ -83,6 +97,16 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   int GetTreeRank(View view) const override;
   void UpdateTreeRanks();
 
+  // release_file_handles.cc
+  Task<Result<FoundNode>> ResolveNodeId(fuse_ino_t id, bool may_use_cache) override;
+  Task<Result<FoundNode>> FindParent(NodeKey key, std::shared_ptr<ViewReader> reader) override;
+  bool HasFixedTimes(const NodeKey& key) const override;
+  Task<Result<FoundNode>> FindVirtualNode(NodeKind kind, ReleaseNumber number);
+  // Searches the last of `numbers` first.
+  Task<Result<FoundNode>> SearchReleases(fuse_ino_t id, std::vector<ReleaseNumber> numbers);
+  // Empty if the release is retired.
+  Task<Result<Trees>> LoadHandleTrees(ReleaseNumber number);
+
   DeviceConnection& device_;
   ReleaseClient& client_;
   ServerPool& sites_;
@@ -91,6 +115,11 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   std::optional<JobTracer> job_tracer_;
   WallTime mount_time_;
   std::string release_listing_;  // Of `releases`, as for RecordListing.
+  std::vector<ReleaseNumber> listed_releases_;
+  // The volumes of those `listed_releases_` that were searched for a file handle. They keep no release in use.
+  std::map<ReleaseNumber, Trees> handle_trees_;
+  // The kernel forgets the inode of a handle at each close, and an NFS server opens one for most requests.
+  LruCache<fuse_ino_t, ResolvedHandle> resolved_handles_{kMaxResolvedHandleCount};
   std::map<ReleaseNumber, ReleaseUse> releases_;
   std::map<View, int> tree_ranks_;  // Of the volumes of `releases_`.
   bool is_resolution_stalled_ = false;

@@ -90,6 +90,8 @@ Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeC
   DeviceConnection connection(runtime, supervisor, {options, ImmutableFileSystem::kCapabilities});
   ImmutableFileSystem file_system(connection);
   const std::shared_ptr<ViewReader> reader(&client.reader(), [](ViewReader*) {});
+  file_system.EnableFileHandles(fmt::format("{} {} {} {}", options.cluster_id.value(), reader->view().volume.value(),
+                                            reader->view().snapshot.value(), options.directory_path));
   ROWAN_CO_RETURN_IF_ERROR(co_await file_system.SetRootTree(reader, FindMountedDirectory(client, options)));
   co_return co_await connection.Serve(file_system);
 }

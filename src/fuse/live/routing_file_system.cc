@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "client/transactions/view_name.h"
+#include "fuse/device/handle_lookup.h"
 #include "fuse/live/tree_call_handler.h"
 
 namespace rowan {
@@ -60,14 +61,13 @@ void RoutingFileSystem::ForwardHandleLookup(fuse_req_t request, fuse_ino_t node,
       self.connection_.IsRefreshThread(fuse_req_ctx(request)->pid)) {
     fuse_reply_err(request, ESTALE);
   } else if (auto* const owner = static_cast<LiveFileSystem*>(self.SelectOwner(request, node, Use::kSearch))) {
-    self.connection_.StartHandler(request, RequestKind::kQuery, owner->LookUpHandle(request, InodeId(node), name));
+    self.connection_.StartHandler(request, RequestKind::kQuery,
+                                  RunHandleLookup(request, owner->LookUpHandle(request, InodeId(node), name)));
   }
 }
 
 void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
-  if (name == std::string_view(".") || name == std::string_view("..")) {
-    return ForwardHandleLookup(request, directory, name);
-  }
+  if (IsHandleLookup(name)) return ForwardHandleLookup(request, directory, name);
   RoutingFileSystem& self = FromRequest(request);
   const fuse_ino_t node = directory;
   FileSystem* const owner = self.SelectOwner(request, directory, Use::kSearch);

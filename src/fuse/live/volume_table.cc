@@ -45,6 +45,12 @@ Task<> RunTransition(VolumeTable::Volume& volume, Task<Status> transition) {
   std::exchange(volume.transition, std::nullopt).value_or(Future<Status>()).Set(std::move(status));
 }
 
+// A volume never reuses an inode number, but the node ids also depend on the mounted directory.
+uint32_t ComputeSourceGeneration(ClusterId cluster, VolumeId volume, InodeId mounted_directory) {
+  return static_cast<uint32_t>(
+      ComputeChecksum(fmt::format("{} {} {}", cluster.value(), volume.value(), mounted_directory.value())));
+}
+
 // For a grant that now has another path. The attachment's node ids depend on the directory, so it must end first.
 void ChangeMountedDirectory(VolumeTable::Volume& volume, InodeId directory) {
   if (volume.state.is_attached || volume.transition) {
@@ -118,7 +124,12 @@ Result<VolumeTable::Volume*> VolumeTable::AddVolume(const VolumeInfo& info) {
     return MakeError(ErrorCode::kIoError, "cannot add volume {:?}: this mount has already seen {} volumes", info.name,
                      kMaxVolumeCount);
   }
-  return &InsertVolume({.index = index, .id = info.id, .name = info.name, .mounted_directory = GetGrantedRoot(info)});
+  return &InsertVolume(
+      {.index = index,
+       .id = info.id,
+       .name = info.name,
+       .mounted_directory = GetGrantedRoot(info),
+       .source_generation = ComputeSourceGeneration(options_.cluster_id, info.id, GetGrantedRoot(info))});
 }
 
 void VolumeTable::StartTransition(Volume& volume, Task<Status> transition) {
@@ -171,10 +182,8 @@ Task<Status> VolumeTable::CheckClient(Volume& volume, VolumeClient& client) {
   }
   if (!volume.state.is_attached) {
     ROWAN_CO_ASSIGN_OR_RETURN(volume.state.mounted_directory, co_await FindMountedDirectory(client, options_));
-    // A volume never reuses an inode number, but the node ids also depend on the mounted directory.
-    const std::string source = fmt::format("{} {} {}", options_.cluster_id.value(), client.volume().id.value(),
-                                           volume.state.mounted_directory.value());
-    volume.state.source_generation = static_cast<uint32_t>(ComputeChecksum(source));
+    volume.state.source_generation =
+        ComputeSourceGeneration(options_.cluster_id, client.volume().id, volume.state.mounted_directory);
   }
   co_return Status{};
 }
