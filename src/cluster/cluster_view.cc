@@ -9,6 +9,7 @@
 #include "cluster/load_meter.h"
 #include "cluster/node_checker.h"
 #include "cluster/record_saver.h"
+#include "cluster/site_channels.h"
 #include "cluster/site_neighbors.h"
 #include "cluster/topology_change.h"
 #include "cluster/volume_directory.h"
@@ -212,7 +213,9 @@ ServerList ClusterView::State::ListServers(const ListServersRequest& request) co
   for (const auto& [id, node] : topology.nodes) {
     if (node.state != NodeState::kActive) continue;
     if (node.kind == NodeKind::kGateway) servers.gateways.push_back({node.name, node.address});
-    if (node.kind == NodeKind::kSite) servers.sites.push_back({node.name, node.address});
+    if (node.kind != NodeKind::kSite) continue;
+    const bool is_usable = request.channel.empty() || CarriesChannel(topology, id, request.channel);
+    (is_usable ? servers.sites : servers.excluded_sites).push_back({node.name, node.address});
   }
   const std::vector<std::string>& serials = topology.revoked_certificate_serials;
   const size_t known_count = std::min(request.known_revocation_count.value_or(serials.size()), serials.size());

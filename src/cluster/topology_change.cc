@@ -24,6 +24,10 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
     topology.rate_limits.erase(client_name);
     if (limit != RateLimit()) topology.rate_limits.emplace(client_name, limit);
   }
+  for (const auto& [site, channels] : change.site_channels) {
+    topology.site_channels.erase(site);
+    if (!channels.empty()) topology.site_channels.emplace(site, channels);
+  }
   std::ranges::copy(change.added_revoked_serials, std::back_inserter(topology.revoked_certificate_serials));
   topology.deleted_volumes.insert(change.added_deleted_volumes.begin(), change.added_deleted_volumes.end());
   for (const VolumeId volume : change.removed_deleted_volumes) topology.deleted_volumes.erase(volume);

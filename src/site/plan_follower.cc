@@ -67,6 +67,10 @@ Task<> PlanFollower::SyncSite(SyncSiteRequest request, uint64_t refresh_count) {
       const ReleaseKey key{planned.release.channel, planned.release.number};
       plan_[key] = std::move(planned);
     }
+    excluded_channels_.clear();
+    for (const Release& release : response->excluded_releases) {
+      for (const ReleasedVolume& volume : release.volumes) excluded_channels_[volume.view].push_back(release.channel);
+    }
     completed_refresh_count_ = refresh_count;
     refreshed_.NotifyAll();
     changed_.NotifyAll();

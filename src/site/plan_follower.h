@@ -29,6 +29,8 @@ class PlanFollower {
     const auto first_view = views_.lower_bound({volume});
     return first_view != views_.end() && first_view->volume == volume;
   }
+  // By view, the channels that have it and that this site does not carry.
+  const std::map<View, std::vector<std::string>>& excluded_channels() const { return excluded_channels_; }
   // Sends the report now, because the staged releases have changed.
   void RequestReport();
   // Succeeds once plan() comes from a read of the catalog that began after this call. kUnavailable within 2 s.
@@ -45,6 +47,7 @@ class PlanFollower {
 
   Plan plan_;
   std::set<View> views_;
+  std::map<View, std::vector<std::string>> excluded_channels_;
   uint64_t digest_ = 0;
 
   bool is_call_running_ = false;

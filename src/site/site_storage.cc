@@ -37,6 +37,7 @@ Task<Status> SiteStorage::Start() {
   context_.cluster.SetReportFiller(std::bind_front(&SiteStorage::FillNodeReport, this));
   follower_.Start();
   tasks_.Spawn(MonitorMaps());
+  tasks_.Spawn(MonitorExcludedChannels());
   tasks_.Spawn(reserve_.Maintain());
   co_return {};
 }
@@ -72,11 +73,18 @@ Result<MapStore*> SiteStorage::GetMaps() {
 
 Task<Result<std::vector<std::string>>> SiteStorage::FindChannels(View view) {
   ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, GetMaps());
-  if (const std::vector<std::string>* channels = maps->FindChannels(view)) co_return *channels;
+  if (const std::vector<std::string>* staged_channels = maps->FindChannels(view)) {
+    // A host of an excluded channel with the same snapshot may read it too, and must not be denied.
+    const auto excluded = follower_.excluded_channels().find(view);
+    std::vector<std::string> channels = *staged_channels;
+    if (excluded != follower_.excluded_channels().end())
+      std::ranges::copy(excluded->second, std::back_inserter(channels));
+    co_return channels;
+  }
   // The host learned of the view before it asked, so a plan that was read later and omits it proves its retirement.
-  if (!follower_.ContainsView(view)) {
+  if (!follower_.ContainsView(view) && !follower_.excluded_channels().contains(view)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await follower_.RefreshPlan());
-    if (!follower_.ContainsView(view)) {
+    if (!follower_.ContainsView(view) && !follower_.excluded_channels().contains(view)) {
       co_return MakeError(ErrorCode::kStale, "no release contains snapshot {} of volume {}", view.snapshot,
                           view.volume);
     }
@@ -99,6 +107,14 @@ Status SiteStorage::RefuseUnstagedView(const View& view) {
   ++refusal_count_;
   return MakeError(ErrorCode::kUnavailable, "{} has not staged snapshot {} of volume {}", context_.cluster.self().name,
                    view.snapshot, view.volume);
+}
+
+// The workers cache the results of FindChannels.
+Task<> SiteStorage::MonitorExcludedChannels() {
+  for (std::map<View, std::vector<std::string>> known_channels;; co_await plan_changed_.Wait()) {
+    if (std::exchange(known_channels, follower_.excluded_channels()) != follower_.excluded_channels())
+      ++view_change_count_;
+  }
 }
 
 Task<> SiteStorage::MonitorMaps() {

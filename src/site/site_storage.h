@@ -48,6 +48,7 @@ class SiteStorage {
   Status CheckMaps() const;
   Status RefuseUnstagedView(const View& view);
   Task<> MonitorMaps();
+  Task<> MonitorExcludedChannels();
   void RecordPresence(const ObjectId& object, bool is_present);
   void FillSyncRequest(SyncSiteRequest& request);
   void FillNodeReport(NodeReport& report);

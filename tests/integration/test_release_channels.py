@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import ROWAN_BINARY, wait_until
+from harness import ROWAN_BINARY, CommandError, wait_until
 from mount_support import MIB
 from release_support import SmallChannel
 
@@ -112,3 +112,19 @@ def test_warm_reports_tree_that_exceeds_path_limit(channel):
     result = subprocess.run([ROWAN_BINARY, "release", "warm", channel.mount().path / "current/assets"],
                             capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "too long" in result.stderr
+
+
+def test_limited_site_serves_only_its_channels(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 2)
+    cluster.run("volume", "create", "assets")
+    (cluster.mount("assets").path / "texture").write_text("wood")
+    cluster.run("node", "set", "site-0", "--channels", "cloud-*, library")
+    for channel in ("assets", "cloud-a"):
+        cluster.run("release", "publish", channel, "assets")
+    assert "site-0 carries only the channels cloud-*, library." in cluster.run("status").stdout
+    assert cluster.run_json("status")["site_channels"] == {"site-0": ["cloud-*", "library"]}
+    for arguments in (["assets"], ["cloud-a", "--site", "site-0"]):
+        assert (cluster.mount_release(*arguments).path / "current/assets/texture").read_text() == "wood"
+    with pytest.raises(CommandError, match='does not carry channel "assets"'):
+        cluster.mount_release("assets", "--site", "site-0")
+    assert 'only running site that serves channel "assets"' in cluster.run("node", "drain", "site-1", check=False).stderr

@@ -12,14 +12,15 @@ SimulatedClient::SimulatedClient(SimulatedCluster& cluster, SimulatedHost& host,
       options_(std::move(options)),
       rpc_client_(host.runtime(), {.host_name = host.name()}) {}
 
-Task<Status> SimulatedClient::ConnectPool(NodeKind kind) {
+Task<Status> SimulatedClient::ConnectPool(NodeKind kind, std::string channel) {
   pool_.emplace(rpc_client_, ServerPoolOptions{.kind = kind,
                                                .servers = cluster_.ListEndpoints(kind),
                                                .preferred_server = options_.preferred_server,
                                                .allows_failover = options_.allows_failover,
                                                .io_timeout = options_.io_timeout,
                                                .hypervisor_clock = [this] { return cluster_.runtime().GetWallTime(); },
-                                               .direct_path = options_.direct_path});
+                                               .direct_path = options_.direct_path,
+                                               .channel = std::move(channel)});
   return pool_->Connect();
 }
 
@@ -37,7 +38,7 @@ Task<Status> SimulatedClient::OpenVolume(std::string volume_name) {
 }
 
 Task<Status> SimulatedClient::OpenChannel(std::string channel) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await ConnectPool(NodeKind::kSite));
+  ROWAN_CO_RETURN_IF_ERROR(co_await ConnectPool(NodeKind::kSite, channel));
   ROWAN_CO_ASSIGN_OR_RETURN(channel_,
                             co_await ReleaseClient::Open(*pool_, {.channel = channel,
                                                                   .host_name = host_.name(),

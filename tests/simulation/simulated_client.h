@@ -42,7 +42,7 @@ class SimulatedClient {
   std::multiset<ReleaseNumber> used_releases;
 
  private:
-  Task<Status> ConnectPool(NodeKind kind);
+  Task<Status> ConnectPool(NodeKind kind, std::string channel = {});
 
   SimulatedCluster& cluster_;
   SimulatedHost& host_;

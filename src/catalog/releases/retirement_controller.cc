@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "catalog/service/keyed_tasks.h"
+#include "cluster/site_channels.h"
 
 namespace rowan {
 namespace {
@@ -14,10 +15,12 @@ constexpr size_t kMaxListedHosts = 8;
 // Nobody waits for a retirement, and each pass reads every session.
 constexpr Duration kRetirementCheckInterval = 500ms;
 
-bool AreAllSitesDead(const Topology& topology) {
+// Hosts report only through the sites that carry their channel.
+bool AreAllSitesDead(const Topology& topology, const std::string& channel) {
   bool has_site = false;
   for (const auto& [id, node] : topology.nodes) {
     if (node.kind != NodeKind::kSite || node.state == NodeState::kRemoved) continue;
+    if (!CarriesChannel(topology, id, channel)) continue;
     if (node.is_live) return false;
     has_site = true;
   }
@@ -109,8 +112,10 @@ void RetirementController::AddHostUsage(ChannelOverview& channel) const {
 void RetirementController::ExpireSessions() {
   const TimePoint expiry_time = replica_.runtime().Now() - replica_.options().host_session_timeout;
   if (expiry_time < reachable_since_) return;
-  inherited_channels_.clear();
+  std::erase_if(outage_times_, [&](const auto& entry) { return entry.second <= expiry_time; });
+  std::erase_if(inherited_channels_, [&](const std::string& channel) { return !outage_times_.contains(channel); });
   for (auto& [channel, sessions] : sessions_) {
+    if (outage_times_.contains(channel)) continue;
     std::erase_if(sessions, [&](const auto& entry) { return entry.second.receive_time <= expiry_time; });
   }
 }
@@ -137,7 +142,11 @@ Task<> RetirementController::Run() {
     const TimePoint sleep_time = replica_.runtime().Now();
     co_await replica_.runtime().Sleep(kRetirementCheckInterval);
     const bool was_paused = replica_.runtime().Now() - sleep_time > 4 * kRetirementCheckInterval;
-    if (was_paused || AreAllSitesDead(replica_.state().topology)) reachable_since_ = replica_.runtime().Now();
+    if (was_paused) reachable_since_ = replica_.runtime().Now();
+    for (const auto& [name, channel] : replica_.state().channels) {
+      if (!channel.releases.empty() && AreAllSitesDead(replica_.state().topology, name))
+        outage_times_[name] = replica_.runtime().Now();
+    }
     ExpireSessions();
     for (const auto& [name, channel] : replica_.state().channels) {
       for (const auto& [number, record] : channel.releases) {

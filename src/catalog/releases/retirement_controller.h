@@ -41,6 +41,8 @@ class RetirementController {
   CatalogReplica& replica_;
   // Since when hosts have been able to report. Silence before that does not count against a session.
   TimePoint reachable_since_;
+  // The same for each channel whose sites were all dead within the session timeout.
+  std::map<std::string, TimePoint> outage_times_;
   // The channels that had an activated release, and so may have had sessions, before this term. Cleared
   // once those sessions have expired.
   std::set<std::string> inherited_channels_;

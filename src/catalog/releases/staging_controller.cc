@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "catalog/releases/fan_out.h"
 #include "catalog/service/keyed_tasks.h"
+#include "cluster/site_channels.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -15,13 +16,10 @@ void StagingController::Reset() {
   majority_times_.clear();
 }
 
-std::vector<NodeId> StagingController::ListSites(bool includes_dead) const {
-  std::vector<NodeId> sites;
-  for (const auto& [id, node] : replica_.state().topology.nodes) {
-    if (node.kind == NodeKind::kSite && node.state == NodeState::kActive && (node.is_live || includes_dead)) {
-      sites.push_back(id);
-    }
-  }
+std::vector<NodeId> StagingController::ListSites(const std::string& channel, bool includes_dead) const {
+  const Topology& topology = replica_.state().topology;
+  std::vector<NodeId> sites = ListChannelSites(topology, channel);
+  if (!includes_dead) std::erase_if(sites, [&](NodeId site) { return !topology.nodes.at(site).is_live; });
   return sites;
 }
 
@@ -44,17 +42,22 @@ std::set<NodeId> StagingController::FindStagedSites(const std::vector<NodeId>& s
 }
 
 SitePlan StagingController::BuildPlan(NodeId site) const {
-  const std::vector<NodeId> live_sites = ListSites(/*includes_dead=*/false);
   SitePlan plan;
   for (const auto& [name, channel] : replica_.state().channels) {
+    const bool is_carried = CarriesChannel(replica_.state().topology, site, name);
     for (const auto& [number, record] : channel.releases) {
+      if (!is_carried) {
+        plan.excluded_releases.push_back(record.release);
+        continue;
+      }
       PlannedRelease& planned = plan.releases.emplace_back(PlannedRelease{record.release});
       if (const ReleaseKey key{name, number}; !IsStaged(site, key)) {
+        const std::vector<NodeId> live_sites = ListSites(name, /*includes_dead=*/false);
         planned.sources = SelectSources(site, live_sites, FindStagedSites(live_sites, key));
       }
     }
   }
-  plan.digest = ComputeChecksum(EncodeToString(plan.releases)) | 1;
+  plan.digest = ComputeChecksum(EncodeToString(plan)) | 1;
   return plan;
 }
 
@@ -85,7 +88,7 @@ Task<Result<SitePlan>> StagingController::HandleSyncSite(const PeerIdentity&, Sy
 
 std::vector<SiteReleaseStatus> StagingController::GetSiteStatuses(const ReleaseKey& release) const {
   std::vector<SiteReleaseStatus> statuses;
-  for (const NodeId site : ListSites(/*includes_dead=*/true)) {
+  for (const NodeId site : ListSites(release.channel, /*includes_dead=*/true)) {
     const NodeInfo& node = replica_.state().topology.nodes.at(site);
     SiteReleaseStatus& status =
         statuses.emplace_back(SiteReleaseStatus{node.name, node.is_live, IsStaged(site, release)});
@@ -98,12 +101,30 @@ std::vector<SiteReleaseStatus> StagingController::GetSiteStatuses(const ReleaseK
   return statuses;
 }
 
+Status StagingController::CheckMayLimitSite(NodeId site, const std::vector<std::string>& patterns) const {
+  const Topology& topology = replica_.state().topology;
+  for (const auto& [name, channel] : replica_.state().channels) {
+    const ReleaseKey current{name, channel.GetCurrentNumber()};
+    if (!current.number || !CarriesChannel(topology, site, name) || MatchesChannel(patterns, name)) continue;
+    std::vector<NodeId> other_sites = ListSites(name, /*includes_dead=*/false);
+    std::erase(other_sites, site);
+    if (!FindStagedSites(other_sites, current).empty()) continue;
+    return MakeError(ErrorCode::kBusy,
+                     "no running site other than {} has staged release {} of channel {:?}; give another site that "
+                     "channel first, and wait for it in `rowan release status`",
+                     topology.nodes.at(site).name, current.number, name);
+  }
+  return {};
+}
+
 TimePoint StagingController::UpdateActivationTime(const ReleaseKey& release) {
   const TimePoint now = replica_.runtime().Now();
-  const std::vector<NodeId> live_sites = ListSites(/*includes_dead=*/false);
+  const std::vector<NodeId> live_sites = ListSites(release.channel, /*includes_dead=*/false);
   const size_t staged_count = FindStagedSites(live_sites, release).size();
   // With every site dead, activation would only take the current release away from the first one that returns.
-  if (staged_count == live_sites.size() && (staged_count > 0 || ListSites(/*includes_dead=*/true).empty())) return now;
+  if (staged_count == live_sites.size() &&
+      (staged_count > 0 || ListSites(release.channel, /*includes_dead=*/true).empty()))
+    return now;
   // A site whose disk is unwritable counts towards neither side of the majority.
   const auto is_awaited = [&](NodeId site) { return !IsStaged(site, release) && !IsBlockedByDisk(site); };
   const size_t awaited_count = std::ranges::count_if(live_sites, is_awaited);

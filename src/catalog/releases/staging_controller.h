@@ -1,4 +1,4 @@
-// Tells the sites what to stage, and activates a release once they have, with one commit.
+// Tells the sites what to stage, and activates a release once those that carry its channel have, with one commit.
 //
 // What the sites report is soft state, and decides only when a release is activated. Safety rests on the sites: one
 // that has not staged the current release refuses or redirects (I11).
@@ -22,6 +22,8 @@ class StagingController {
 
   Task<Result<SitePlan>> HandleSyncSite(const PeerIdentity& peer, SyncSiteRequest request);
   std::vector<SiteReleaseStatus> GetSiteStatuses(const ReleaseKey& release) const;
+  // kBusy if `site`, with only `patterns`, would drop a channel whose current release no other live site has staged.
+  Status CheckMayLimitSite(NodeId site, const std::vector<std::string>& patterns) const;
 
  private:
   struct SiteReport {
@@ -31,7 +33,8 @@ class StagingController {
     std::vector<ReleaseKey> incomplete_releases;
   };
 
-  std::vector<NodeId> ListSites(bool includes_dead) const;
+  // Those that carry `channel`.
+  std::vector<NodeId> ListSites(const std::string& channel, bool includes_dead) const;
   bool IsStaged(NodeId site, const ReleaseKey& release) const;
   bool IsBlockedByDisk(NodeId site) const;
   std::set<NodeId> FindStagedSites(const std::vector<NodeId>& sites, const ReleaseKey& release) const;

@@ -25,6 +25,7 @@ auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodes
 auto MakeCommand(const DrainNodeRequest& request) { return ConvertFields<DrainNodeCommand>(request); }
 auto MakeCommand(const RemoveNodeRequest& request) { return ConvertFields<RemoveNodeCommand>(request); }
 auto MakeCommand(const SetMaintenanceRequest& request) { return ConvertFields<SetMaintenanceCommand>(request); }
+auto MakeCommand(const SetSiteChannelsRequest& request) { return ConvertFields<SetSiteChannelsCommand>(request); }
 auto MakeCommand(const SetGrantRequest& request) { return ConvertFields<SetGrantCommand>(request); }
 auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<RemoveGrantCommand>(request); }
 auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
@@ -172,6 +173,21 @@ Task<Result<Empty>> AdminHandlers::HandleSetMaintenance(const PeerIdentity& peer
   }
   Status refusal;
   if (request.duration != Duration::zero()) refusal = co_await CheckMaintenance(replica_, monitor_, request.names);
+  if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
+  if (IsRetryable(refusal.code)) co_return refusal;
+  co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
+}
+
+Task<Result<Empty>> AdminHandlers::HandleSetSiteChannels(const PeerIdentity& peer, SetSiteChannelsRequest request) {
+  const Semaphore::Permit permit = co_await node_mutex_.Acquire();
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  const Topology& topology = replica_.state().topology;
+  if (!topology.HasFeatureVersion(kFeatureVersion5)) {
+    co_return MakeError(ErrorCode::kNotSupported,
+                        "limiting a site needs feature version 5; run `rowan cluster upgrade`");
+  }
+  const Result<NodeId> site = ValidateSiteChannels(topology, request.name, request.channels);
+  Status refusal = site.ok() ? staging_.CheckMayLimitSite(*site, request.channels) : site.status();
   if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
   if (IsRetryable(refusal.code)) co_return refusal;
   co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
@@ -413,6 +429,7 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandlePublish<ActivateCandidateRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleSetMaintenance);
+  server.Register(this, &AdminHandlers::HandleSetSiteChannels);
   server.Register(this, &AdminHandlers::HandleNodeStateChange<DrainNodeRequest, NodeState::kDraining>);
   server.Register(this, &AdminHandlers::HandleNodeStateChange<RemoveNodeRequest, NodeState::kRemoved>);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);

@@ -11,6 +11,7 @@
 #include "rpc/schema/delegation.h"
 #include "rpc/schema/maintenance.h"
 #include "rpc/schema/mirrored_settings.h"
+#include "rpc/schema/site_channels.h"
 #include "rpc/schema/volume_name.h"
 
 namespace rowan {
@@ -52,6 +53,7 @@ class AdminHandlers {
   Status CheckRedundancy(Redundancy redundancy) const;
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleSetMaintenance(const PeerIdentity& peer, SetMaintenanceRequest request);
+  Task<Result<Empty>> HandleSetSiteChannels(const PeerIdentity& peer, SetSiteChannelsRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
 

@@ -21,6 +21,10 @@ std::string DescribeRequest(const SetMaintenanceRequest& request) {
   return fmt::format("begin a maintenance of {} s for {}", request.duration / 1s, request.names);
 }
 
+std::string DescribeRequest(const SetSiteChannelsRequest& request) {
+  return fmt::format("set the channels of site {:?} to {}", request.name, request.channels);
+}
+
 std::string DescribeRequest(const CreateVolumeRequest& request) {
   return fmt::format("create volume {:?}", request.name);
 }

@@ -7,6 +7,7 @@
 #include "rpc/schema/clone.h"
 #include "rpc/schema/maintenance.h"
 #include "rpc/schema/release_admin.h"
+#include "rpc/schema/site_channels.h"
 
 namespace rowan {
 
@@ -14,6 +15,7 @@ std::string DescribeRequest(const AddNodesRequest& request);
 std::string DescribeRequest(const DrainNodeRequest& request);
 std::string DescribeRequest(const RemoveNodeRequest& request);
 std::string DescribeRequest(const SetMaintenanceRequest& request);
+std::string DescribeRequest(const SetSiteChannelsRequest& request);
 std::string DescribeRequest(const CreateVolumeRequest& request);
 std::string DescribeRequest(const CloneVolumeRequest& request);
 std::string DescribeRequest(const DeleteVolumeRequest& request);

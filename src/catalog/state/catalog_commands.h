@@ -266,6 +266,14 @@ struct RecordStoreStopCommand {
   bool is_stopped = false;
 };
 
+// As SetSiteChannelsRequest. Feature version 5.
+struct SetSiteChannelsCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string name;
+  std::vector<std::string> channels;
+};
+
 using CatalogCommand =
     std::variant<ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand,
                  RemoveGrantCommand, RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand,
@@ -274,7 +282,8 @@ using CatalogCommand =
                  DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
                  FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
-                 ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand>;
+                 ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand,
+                 SetSiteChannelsCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -310,6 +319,12 @@ Status ApplyCommand(ApplyContext& context, const SetMaintenanceCommand& command)
 Status ApplyCommand(ApplyContext& context, const RecordStoreStopCommand& command);
 // Fails if `names` is empty or has an unknown name.
 Result<std::set<NodeId>> FindNodesByNames(const Topology& topology, const std::vector<std::string>& names);
+
+// site_commands.cc
+Status ApplyCommand(ApplyContext& context, const SetSiteChannelsCommand& command);
+// Returns the site with `name`.
+Result<NodeId> ValidateSiteChannels(const Topology& topology, const std::string& name,
+                                    const std::vector<std::string>& channels);
 
 // access_commands.cc
 Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command);

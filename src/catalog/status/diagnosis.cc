@@ -11,6 +11,7 @@
 #include "catalog/topology/node_dependencies.h"
 #include "catalog/topology/node_monitor.h"
 #include "catalog/topology/placement.h"
+#include "cluster/site_channels.h"
 #include "cluster/slow_nodes.h"
 
 namespace rowan {
@@ -123,6 +124,18 @@ class Diagnosis {
     const auto has_release = [](const auto& entry) { return !entry.second.releases.empty(); };
     if (std::ranges::any_of(state_.channels, has_release) && std::ranges::none_of(status_.nodes, is_serving_site)) {
       AddProblem(kUnavailable, "no site is in service, so no release can be read; start or add a site");
+      return;
+    }
+    for (const auto& [name, channel] : state_.channels) {
+      const auto serves_channel = [&](const NodeStatus& node) {
+        return is_serving_site(node) && CarriesChannel(state_.topology, node.info.id, name);
+      };
+      if (!channel.GetCurrentNumber() || std::ranges::any_of(status_.nodes, serves_channel)) continue;
+      AddProblem(
+          kUnavailable,
+          "no site in service carries channel {:?}, so it cannot be read; start one, or run `rowan node set SITE "
+          "--channels`",
+          name);
     }
   }
 

@@ -7,6 +7,7 @@
 #include "catalog/state/catalog_commands.h"
 #include "catalog/status/cluster_status.h"
 #include "catalog/topology/planned_stops.h"
+#include "cluster/site_channels.h"
 #include "rpc/schema/maintenance.h"
 
 namespace rowan {
@@ -29,7 +30,7 @@ class QuorumCheck {
   QuorumCheck(const Topology& topology, const ClusterStatus& status, std::set<NodeId> leaving_nodes, Outages outages)
       : topology_(topology), status_(status), leaving_nodes_(std::move(leaving_nodes)), outages_(std::move(outages)) {}
 
-  Status CheckAll() const {
+  Status CheckAll(const std::map<std::string, ChannelRecord>& channels) const {
     for (const GroupOverview& group : status_.groups) {
       if (group.info.has_started) ROWAN_RETURN_IF_ERROR(CheckGroup(group));
     }
@@ -40,7 +41,13 @@ class QuorumCheck {
       ROWAN_RETURN_IF_ERROR(CheckQuorum(name, group.previous_stores, group.GetWriteQuorum(), outages_));
     }
     ROWAN_RETURN_IF_ERROR(CheckQuorum("the gateways", ListActiveNodes(NodeKind::kGateway), 1, outages_));
-    return CheckQuorum("the sites", ListActiveNodes(NodeKind::kSite), 1, outages_);
+    ROWAN_RETURN_IF_ERROR(CheckQuorum("the sites", ListActiveNodes(NodeKind::kSite), 1, outages_));
+    for (const auto& [name, channel] : channels) {
+      if (!channel.GetCurrentNumber()) continue;
+      ROWAN_RETURN_IF_ERROR(
+          CheckQuorum(fmt::format("the sites of channel {:?}", name), ListChannelSites(topology_, name), 1, outages_));
+    }
+    return {};
   }
 
  private:
@@ -133,7 +140,8 @@ Task<Status> CheckMaintenance(CatalogReplica& replica, NodeMonitor& monitor, std
   // A longer maintenance takes nothing more from a quorum.
   std::erase_if(leaving_nodes, [&](NodeId id) { return GetRemainingMaintenance(replica, id) > Duration::zero(); });
   if (leaving_nodes.empty()) co_return Status();
-  co_return QuorumCheck(topology, status, std::move(leaving_nodes), std::move(outages)).CheckAll();
+  co_return QuorumCheck(topology, status, std::move(leaving_nodes), std::move(outages))
+      .CheckAll(replica.state().channels);
 }
 
 }  // namespace rowan

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -12,10 +14,12 @@
 #include "cli/cluster/local_nodes.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
+#include "cluster/site_channels.h"
 #include "node/config_fields.h"
 #include "node/settings.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/load.h"
+#include "rpc/schema/site_channels.h"
 
 namespace rowan {
 namespace {
@@ -209,15 +213,16 @@ Duration GetUptime(AdminClient& admin, const NodeInfo& node) {
 
 // Only sites serve releases. The topology may not show yet that `node` has failed.
 Status CheckNotLastSite(AdminClient& admin, const NodeInfo& node) {
-  if (node.kind != NodeKind::kSite || !IsOnlyRunningNodeOfKind(admin.topology(), node) ||
-      GetUptime(admin, node) == Duration::zero()) {
-    return {};
-  }
+  if (node.kind != NodeKind::kSite || !node.is_live || node.state != NodeState::kActive) return {};
   ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest()));
   for (const ChannelOverview& channel : channels) {
     if (!channel.current) continue;  // It has been deleted.
+    std::vector<NodeId> sites = ListChannelSites(admin.topology(), channel.name);
+    std::erase_if(sites, [&](NodeId site) { return !admin.topology().nodes.at(site).is_live; });
+    if (sites != std::vector{node.id}) continue;
+    if (GetUptime(admin, node) == Duration::zero()) return {};
     return MakeError(ErrorCode::kBusy,
-                     "{} is the only running site, and serves channel {:?}; add or start another first", node.name,
+                     "{} is the only running site that serves channel {:?}; add or start another first", node.name,
                      channel.name);
   }
   return {};
@@ -245,6 +250,32 @@ void WaitUntilSuccessorIsKnown(AdminClient& admin, const NodeInfo& gateway) {
   ProgressLine progress;
   progress.Update("Waiting until the hosts know another gateway");
   admin.runtime().Run(admin.runtime().Sleep(kRefreshDuration - max_uptime));
+}
+
+struct SetArguments {
+  std::string name;
+  std::string channel_list;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The site");
+    command.AddParameter("--channels CHANNEL,...", channel_list,
+                         "The only channels that it stages and serves: names, or patterns with '*'. '*' is all.");
+  }
+};
+
+Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
+  std::vector<std::string> channels;
+  for (const absl::string_view part : absl::StrSplit(arguments.channel_list, ',', absl::SkipWhitespace())) {
+    channels.emplace_back(absl::StripAsciiWhitespace(part));
+  }
+  if (channels.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "nothing to set: pass --channels with names, or with '*' for all");
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetSiteChannelsRequest{admin->CreateRequestId(), arguments.name, channels}));
+  PrintResult(options, {{"name", arguments.name}, {"channels", channels}},
+              fmt::format("{} carries the channels {}.", arguments.name, fmt::join(channels, ", ")));
+  return {};
 }
 
 struct DrainArguments {
@@ -406,9 +437,10 @@ Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments)
 }  // namespace
 
 void AddNodeCommands(Command& root) {
-  Command& group = root.AddGroup("node", "Add, restore, drain and remove nodes");
+  Command& group = root.AddGroup("node", "Add, restore, limit, drain and remove nodes");
   group.AddCommand("add", "Add nodes, and write their directories beside the configuration file", RunAdd);
   group.AddCommand("restore", "Write a node's directory again, after the loss of its disk", RunRestore);
+  group.AddCommand("set", "Limit a site to some channels", RunSet);
   group.AddCommand("drain", "Move all work and data off a node", RunDrain);
   group.AddCommand("remove", "Remove a node from the cluster", RunRemove);
 }

@@ -60,7 +60,26 @@ std::string FormatHostsWithoutClock(const std::set<std::string>& host_names) {
       host_names.size(), *host_names.begin());
 }
 
-std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version,
+// The channel names and patterns of the limited sites, by the site's name.
+using SiteLimits = std::map<std::string, std::vector<std::string>>;
+
+SiteLimits ListSiteLimits(const Topology& topology) {
+  SiteLimits limits;
+  for (const auto& [id, channels] : topology.site_channels) {
+    if (const NodeInfo& site = topology.nodes.at(id); site.state != NodeState::kRemoved) limits[site.name] = channels;
+  }
+  return limits;
+}
+
+std::string FormatSiteLimits(const SiteLimits& limits) {
+  std::string text;
+  for (const auto& [site_name, channels] : limits) {
+    text += fmt::format("{} carries only the channels {}.\n", site_name, fmt::join(channels, ", "));
+  }
+  return text;
+}
+
+std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version, const SiteLimits& site_limits,
                          const std::set<std::string>& hosts_without_clock) {
   Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "VERSION", "USED"}};
   for (const NodeStatus& node : status.nodes) {
@@ -80,7 +99,7 @@ std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_ver
       "{}\n\n{}\n\nThe feature version is {}.\nThe stores use {} of {}, and have room for {} of new data.\n{}",
       FormatTable(nodes), FormatTable(groups), feature_version, FormatSize(status.used_bytes),
       FormatSize(status.capacity_bytes), FormatSize(status.available_bytes),
-      FormatHostsWithoutClock(hosts_without_clock) + FormatVerdict(status));
+      FormatSiteLimits(site_limits) + FormatHostsWithoutClock(hosts_without_clock) + FormatVerdict(status));
 }
 
 // The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
@@ -117,7 +136,9 @@ Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments)
   const std::set<std::string> hosts_without_clock =
       admin->runtime().Run(ListHostsWithoutClock(*admin->connection().rpc_client, status));
   json["hosts_without_clock"] = hosts_without_clock;
-  PrintResult(options, json, FormatStatus(status, feature_version, hosts_without_clock));
+  const SiteLimits site_limits = ListSiteLimits(admin->topology());
+  if (!site_limits.empty()) json["site_channels"] = site_limits;
+  PrintResult(options, json, FormatStatus(status, feature_version, site_limits, hosts_without_clock));
   WarnOfCertificateExpiry(*admin);
   if (!arguments.requires_health || status.problems.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy: {}", status.problems.front());

@@ -99,6 +99,7 @@ class ClientRunner {
                               .cache_bytes = arguments_.cache_size.bytes,
                               .hypervisor_clock = hypervisor_clock,
                               .direct_path = {.is_enabled = !arguments_.refuses_direct_path}};
+    if (options.kind == NodeKind::kSite) options.channel = service_.source_name;
     if (supervisor != nullptr) options.retained_memory = &supervisor->retained_memory();
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(std::move(options)));
     SetLogLevel(LogLevel::kInfo);

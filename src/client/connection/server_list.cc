@@ -6,8 +6,10 @@
 
 namespace rowan {
 
-Task<Result<ServerList>> FetchServerList(RpcClient& rpc_client, Address address, Duration timeout) {
-  const ListServersRequest request{.known_revocation_count = rpc_client.peer_directory().revoked_serials.size()};
+Task<Result<ServerList>> FetchServerList(RpcClient& rpc_client, Address address, Duration timeout,
+                                         std::string channel) {
+  const ListServersRequest request{.known_revocation_count = rpc_client.peer_directory().revoked_serials.size(),
+                                   .channel = std::move(channel)};
   ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await rpc_client.Call(address, request, timeout));
   // The error is retryable, because the server may be about to learn of a later version.
   if (const Status status = CheckFeatureVersion(list.feature_version, kMinFeatureVersion, "this host"); !status.ok()) {

@@ -7,6 +7,8 @@
 namespace rowan {
 
 // Asks the server at `address`. From then on `rpc_client` checks the listed names and the revocations (I16).
-Task<Result<ServerList>> FetchServerList(RpcClient& rpc_client, Address address, Duration timeout);
+// With a `channel`, the list has only the sites that carry it.
+Task<Result<ServerList>> FetchServerList(RpcClient& rpc_client, Address address, Duration timeout,
+                                         std::string channel = {});
 
 }  // namespace rowan

@@ -135,7 +135,9 @@ Task<Status> ServerPool::Connect() {
 
   if (!options_.preferred_server.empty()) {
     if (find_preferred() == servers_.end()) {
-      co_return MakeError(ErrorCode::kNotFound, "{} {:?} does not exist", kind_name, options_.preferred_server);
+      co_return MakeError(
+          ErrorCode::kNotFound, "{} {:?} does not exist{}", kind_name, options_.preferred_server,
+          options_.channel.empty() ? "" : fmt::format(", or does not carry channel {:?}", options_.channel));
     }
     preferred_address_ = find_preferred()->address;
   } else {
@@ -175,7 +177,8 @@ Task<Status> ServerPool::DiscoverServers(size_t first_index) {
     const Address address = servers_[(first_index + attempt - 1) % servers_.size()].address;
     const Status status = co_await RefreshServers(address);
     if (rpc_client_.HasCertificateError(address)) refusing_addresses.insert(address);
-    if (status.ok() || refusing_addresses.size() == max_refusal_count) co_return status;
+    if (status.ok() || status.code == ErrorCode::kNotFound || refusing_addresses.size() == max_refusal_count)
+      co_return status;
     if (attempt >= servers_.size() && replacement_search_.size() == 0) {
       replacement_search_.Spawn(FindReplacementServers());
     }
@@ -214,8 +217,13 @@ void ServerPool::MoveNearServersFirst() {
 }
 
 Task<Status> ServerPool::RefreshServers(Address address) {
-  ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await FetchServerList(rpc_client_, address, kListTimeout));
+  ROWAN_CO_ASSIGN_OR_RETURN(ServerList list,
+                            co_await FetchServerList(rpc_client_, address, kListTimeout, options_.channel));
   std::vector<Endpoint>& servers = options_.kind == NodeKind::kSite ? list.sites : list.gateways;
+  if (servers.empty() && !list.excluded_sites.empty()) {
+    co_return MakeError(ErrorCode::kNotFound, "no site carries channel {:?}; see `rowan node set --help`",
+                        options_.channel);
+  }
   if (servers.empty()) {
     co_return MakeError(ErrorCode::kUnavailable, "{} knows no {}", address, GetKindName(options_.kind));
   }
@@ -278,10 +286,15 @@ Task<> ServerPool::ReturnToPreferredServer() {
     // A revoked server cannot serve, but does not learn of its revocation. Its successor has to tell.
     if (had_failed_over) std::ignore = co_await RefreshServers(current_address_);
     if (had_failed_over && co_await MayBeMuchSlower(rpc_client_, preferred_address_, current_address_)) continue;
-    if ((co_await RefreshServers(preferred_address_)).ok()) {
-      current_address_ = preferred_address_;
-      interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
+    if (!(co_await RefreshServers(preferred_address_)).ok()) continue;
+    // The site may no longer carry the channel.
+    if (!options_.channel.empty() && std::ranges::count(servers_, preferred_address_, &Endpoint::address) == 0) {
+      if (!options_.preferred_server.empty()) continue;
+      preferred_address_ = servers_.front().address;
+      co_await ChooseNearSites();
     }
+    current_address_ = preferred_address_;
+    interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
   }
 }
 
