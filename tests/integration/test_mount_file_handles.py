@@ -89,7 +89,8 @@ def test_handle_of_a_release_lasts_while_any_release_has_its_content(create_clus
     (live / "show/textures/changed").write_text("second")
     cluster.run("release", "publish", "assets")
 
-    assert use_handle(second.path, get_handle(first.path / "current/assets/show/textures/changed"), read_file) == b"second"
+    newest = get_handle(first.path / "current/assets/show/textures/changed")
+    assert use_handle(second.path, newest, read_file) == b"second"
     assert use_handle(second.path, changed, read_file) == b"first changed"
     assert use_handle(second.path, directory, read_path) == str(second.path / textures)
     assert use_handle(second.path, changed, os.fstat).st_ino == (first.path / textures / "changed").stat().st_ino
@@ -132,7 +133,7 @@ def test_handle_names_its_file_or_none_after_a_revert_and_in_snapshots_and_clone
     shots_cluster.run("volume", "revert", "shots", "monday", "--yes")
     shots_cluster.run("volume", "clone", "shots@tuesday", "clone")
     (live / "newest").write_text("newest")
-    reverted, clone, tuesday = (shots_cluster.mount(source).path for source in ("shots", "clone", "shots@tuesday:/show"))
+    reverted, clone, tuesday = (shots_cluster.mount(name).path for name in ("shots", "clone", "shots@tuesday:/show"))
     assert use_handle(reverted, frame, read_file) == b"monday"
     for root, handle in ((reverted, later), (clone, frame), (tuesday, old_shot), (second, frame)):
         with expect_errno(errno.ESTALE):

@@ -127,4 +127,5 @@ def test_limited_site_serves_only_its_channels(create_cluster, fuse):
         assert (cluster.mount_release(*arguments).path / "current/assets/texture").read_text() == "wood"
     with pytest.raises(CommandError, match='does not carry channel "assets"'):
         cluster.mount_release("assets", "--site", "site-0")
-    assert 'only running site that serves channel "assets"' in cluster.run("node", "drain", "site-1", check=False).stderr
+    with pytest.raises(CommandError, match='only running site that serves channel "assets"'):
+        cluster.run("node", "drain", "site-1")

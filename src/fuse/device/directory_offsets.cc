@@ -41,8 +41,9 @@ uint64_t DirectoryOffsets::GetCookie(uint64_t offset) const {
   if (offset < kFirstOffset || offset > kMaxShortOffset) return offset;
   const uint64_t bucket = (offset - kFirstOffset) / 2;
   const auto found = exact_cookies_by_bucket_.find(bucket);
-  if ((offset & kExactFlag) != 0 && found != exact_cookies_by_bucket_.end()) return found->second;
-  return (bucket + 1) * kCookiesPerBucket - 1;
+  if ((offset & kExactFlag) == 0) return (bucket + 1) * kCookiesPerBucket - 1;
+  // An NFS client may have the offset from another mount. Repeating an entry is then safer than skipping the next.
+  return found != exact_cookies_by_bucket_.end() ? found->second : bucket * kCookiesPerBucket;
 }
 
 }  // namespace rowan

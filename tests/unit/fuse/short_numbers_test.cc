@@ -46,6 +46,12 @@ TEST(DirectoryOffsetsTest, EveryOffsetContinuesWithTheNextEntry) {
   }
 }
 
+TEST(DirectoryOffsetsTest, OffsetOfAnotherMountSkipsNothing) {
+  const std::vector<DirectoryEntry> page{{.cookie = uint64_t{1} << 50}, {.cookie = (uint64_t{1} << 50) + 1}};
+  const auto offset = DirectoryOffsets(nullptr).AssignOffset(page, 0, /*is_last_page=*/true);
+  EXPECT_LT(DirectoryOffsets(nullptr).GetCookie(offset.value_or(INT64_MAX)), page[1].cookie);
+}
+
 TEST(DirectoryOffsetsTest, EndOfAPageSkipsNothingOfTheNextPage) {
   const std::vector<DirectoryEntry> page{{.cookie = uint64_t{1} << 40}, {.cookie = uint64_t{1} << 50}};
   DirectoryOffsets offsets(nullptr);
