@@ -77,8 +77,9 @@ Task<Result<std::vector<std::string>>> SiteStorage::FindChannels(View view) {
     // A host of an excluded channel with the same snapshot may read it too, and must not be denied.
     const auto excluded = follower_.excluded_channels().find(view);
     std::vector<std::string> channels = *staged_channels;
-    if (excluded != follower_.excluded_channels().end())
+    if (excluded != follower_.excluded_channels().end()) {
       std::ranges::copy(excluded->second, std::back_inserter(channels));
+    }
     co_return channels;
   }
   // The host learned of the view before it asked, so a plan that was read later and omits it proves its retirement.
@@ -112,8 +113,9 @@ Status SiteStorage::RefuseUnstagedView(const View& view) {
 // The workers cache the results of FindChannels.
 Task<> SiteStorage::MonitorExcludedChannels() {
   for (std::map<View, std::vector<std::string>> known_channels;; co_await plan_changed_.Wait()) {
-    if (std::exchange(known_channels, follower_.excluded_channels()) != follower_.excluded_channels())
+    if (std::exchange(known_channels, follower_.excluded_channels()) != follower_.excluded_channels()) {
       ++view_change_count_;
+    }
   }
 }
 

@@ -110,8 +110,9 @@ TEST_F(SiteChannelsTest, LastSiteOfAChannelStaysAndItsOutageIsReportedAndExpires
 }
 
 TEST_F(SiteChannelsTest, ChannelWithoutASiteAndBadLimitsAreRefused) {
-  for (const std::string& site : cluster_->ListNodes(NodeKind::kSite))
+  for (const std::string& site : cluster_->ListNodes(NodeKind::kSite)) {
     ASSERT_THAT(SetChannels(site, {"cloud-a"}), IsOk());
+  }
   CutPowerAndRestart(cluster_->ListNodes(NodeKind::kMeta));
   ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
   ASSERT_THAT(cluster_->Publish("studio"), IsOk());

@@ -144,8 +144,9 @@ Task<> RetirementController::Run() {
     const bool was_paused = replica_.runtime().Now() - sleep_time > 4 * kRetirementCheckInterval;
     if (was_paused) reachable_since_ = replica_.runtime().Now();
     for (const auto& [name, channel] : replica_.state().channels) {
-      if (!channel.releases.empty() && AreAllSitesDead(replica_.state().topology, name))
+      if (!channel.releases.empty() && AreAllSitesDead(replica_.state().topology, name)) {
         outage_times_[name] = replica_.runtime().Now();
+      }
     }
     ExpireSessions();
     for (const auto& [name, channel] : replica_.state().channels) {

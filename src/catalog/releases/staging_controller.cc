@@ -123,8 +123,9 @@ TimePoint StagingController::UpdateActivationTime(const ReleaseKey& release) {
   const size_t staged_count = FindStagedSites(live_sites, release).size();
   // With every site dead, activation would only take the current release away from the first one that returns.
   if (staged_count == live_sites.size() &&
-      (staged_count > 0 || ListSites(release.channel, /*includes_dead=*/true).empty()))
+      (staged_count > 0 || ListSites(release.channel, /*includes_dead=*/true).empty())) {
     return now;
+  }
   // A site whose disk is unwritable counts towards neither side of the majority.
   const auto is_awaited = [&](NodeId site) { return !IsStaged(site, release) && !IsBlockedByDisk(site); };
   const size_t awaited_count = std::ranges::count_if(live_sites, is_awaited);

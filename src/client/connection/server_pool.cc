@@ -177,8 +177,9 @@ Task<Status> ServerPool::DiscoverServers(size_t first_index) {
     const Address address = servers_[(first_index + attempt - 1) % servers_.size()].address;
     const Status status = co_await RefreshServers(address);
     if (rpc_client_.HasCertificateError(address)) refusing_addresses.insert(address);
-    if (status.ok() || status.code == ErrorCode::kNotFound || refusing_addresses.size() == max_refusal_count)
+    if (status.ok() || status.code == ErrorCode::kNotFound || refusing_addresses.size() == max_refusal_count) {
       co_return status;
+    }
     if (attempt >= servers_.size() && replacement_search_.size() == 0) {
       replacement_search_.Spawn(FindReplacementServers());
     }

@@ -402,8 +402,9 @@ std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<Rel
 
 Task<> ReleaseFileSystem::DropIdleEntries(std::vector<ReleaseNumber> numbers) {
   std::map<uint64_t, ReleaseNumber> releases_by_inode;
-  for (const ReleaseNumber number : numbers)
+  for (const ReleaseNumber number : numbers) {
     releases_by_inode[GetInodeNumber(MakeKey(NodeKind::kRelease, number))] = number;
+  }
   const std::set<ReleaseNumber> attached_releases =
       co_await open_releases_.ListAttachedReleases(std::move(releases_by_inode));
   for (const ReleaseNumber number : attached_releases) std::erase(numbers, number);
