@@ -52,7 +52,8 @@ install_files() {
   install -d "$1/lib/systemd/system/sysinit.target.wants"
   ln -s ../rowan-clock.service "$1/lib/systemd/system/sysinit.target.wants"
   install -D -m 0644 "$deploy_directory/sysctl.conf" "$1/lib/sysctl.d/60-rowan.conf"
-  install -D -m 0644 -t "$1/share/rowan" "$deploy_directory"/{alerts.yml,smb-rowan.conf}
+  install -D -m 0644 -t "$1/share/rowan" "$deploy_directory"/{alerts.yml,smb-rowan.conf,ganesha-rowan.conf}
+  install -m 0755 -t "$1/share/rowan" "$deploy_directory/rowan-failover"
   cp -r "$source_directory"/{README.md,CHANGELOG.md,docs} "$1/share/doc/rowan"
   cp "$source_directory/LICENSE" "$1/share/doc/rowan/copyright"
 }

@@ -25,6 +25,11 @@ fi
 if echo " $missing " | grep -q " ceph-mon " && [ -d /run/systemd/system ]; then
   $as_root systemctl mask ceph-crash.service
 fi
+# Likewise for NFS-Ganesha, and the services that it depends on.
+if echo " $missing " | grep -q " nfs-ganesha " && [ -d /run/systemd/system ]; then
+  $as_root systemctl mask nfs-ganesha.service nfs-ganesha-lock.service
+  echo "$installed" | grep -qx nfs-common || $as_root systemctl mask rpcbind.service rpcbind.socket
+fi
 # A failure of one package source need not prevent the installation.
 $as_root apt-get -qq update || true
 # shellcheck disable=SC2086

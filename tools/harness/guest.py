@@ -1,8 +1,10 @@
 """Runs a command under QEMU, on a Debian kernel that is unpacked but never installed.
 
-The guest has no network. It sees this machine's files read-only, and has its own disk for TMPDIR.
+The guest sees this machine's files read-only, and has its own disk for TMPDIR. It has no network, unless it is given
+that of a namespace.
 """
 
+import contextlib
 import fcntl
 import re
 import shlex
@@ -10,12 +12,18 @@ import shutil
 import subprocess
 import tempfile
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+
+from harness.network import Namespace
 
 KERNEL_CACHE_DIRECTORY = Path(__file__).resolve().parents[2] / "build/kernels"
 MODULE_NAMES = ["virtio_pci", "virtio_blk", "9pnet_virtio", "9p", "crc32c_generic", "ext4", "fuse", "ptp_kvm",
                 "loop", "ecb", "xts", "aesni-intel", "dm-crypt", "algif_skcipher"]
+# The kernel would load the algorithms of `cifs` on demand.
+NETWORK_MODULE_NAMES = ["virtio_net", "nfsv4", "cmac", "sha512_generic", "ctr", "ghash-generic", "gcm", "ccm",
+                        "nls_utf8", "cifs"]
 KVM_BOOT_TIMEOUT = 10
 DISK_BYTES = 16 << 30
 EXIT_PREFIX = "guest command exited with "
@@ -39,11 +47,15 @@ chmod 1777 $TMPDIR
 chmod 666 /dev/fuse
 for setting in /proc/sys/fs/protected_*; do echo 1 > $setting; done
 ip link set lo up
+{network_commands}
 cd {directory} && {command} < /dev/null
 echo "{exit_prefix}$?"
 echo o > /proc/sysrq-trigger
 sleep 60
 """
+
+# QEMU's user network makes the guest's connections from the namespace in which it runs.
+NETWORK_COMMANDS = "ip link set eth0 up; ip address add 10.0.2.15/24 dev eth0; ip route add default via 10.0.2.2"
 
 
 def unpack_package(name: str, directory: Path) -> None:
@@ -57,8 +69,8 @@ def resolve_kernel_package(name: str) -> str:
     return str([*re.findall(r"Depends: (linux-image-\S+)", dependencies), name][0])
 
 
-def list_modules(package_directory: Path) -> list[Path]:
-    """Returns those of MODULE_NAMES that are not built in, each after its dependencies, and not compressed."""
+def list_modules(package_directory: Path, names: Sequence[str]) -> list[Path]:
+    """Returns those of `names` that are not built in, each after its dependencies, and not compressed."""
     paths = {path.name.split(".")[0]: path for path in package_directory.rglob("*.ko*")}
     ordered_paths: dict[str, Path] = {}
 
@@ -73,15 +85,16 @@ def list_modules(package_directory: Path) -> list[Path]:
             add_module(dependency)
         ordered_paths[name] = path
 
-    for module_name in MODULE_NAMES:
+    for module_name in names:
         add_module(module_name)
     return list(ordered_paths.values())
 
 
 def prepare_kernel(package_name: str) -> Path:
-    """Returns a directory with the package's `kernel`, and an `initramfs` directory that lacks only the command."""
+    """Returns a directory with the package's `kernel`, an `initramfs` without the command, and `network-modules`."""
     package_name = resolve_kernel_package(package_name)
-    directory = KERNEL_CACHE_DIRECTORY / f"{package_name}-{zlib.crc32(str(MODULE_NAMES).encode()):08x}"
+    module_checksum = zlib.crc32(str([MODULE_NAMES, NETWORK_MODULE_NAMES]).encode())
+    directory = KERNEL_CACHE_DIRECTORY / f"{package_name}-{module_checksum:08x}"
     KERNEL_CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with open(KERNEL_CACHE_DIRECTORY / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -95,11 +108,13 @@ def unpack_kernel(package_name: str, directory: Path) -> None:
         packages, initramfs = Path(temporary_name), Path(temporary_name, "result/initramfs")
         for name in (package_name, "busybox-static"):
             unpack_package(name, packages)
-        modules = list_modules(packages)
-        for name in ("modules", "root"):
-            (initramfs / name).mkdir(parents=True)
-        for index, module in enumerate(modules):
-            module.rename(initramfs / f"modules/{index:02}-{module.name}")
+        (initramfs / "root").mkdir(parents=True)
+        # A module that has been moved is not listed again.
+        for names, destination, prefix in ((MODULE_NAMES, initramfs / "modules", "0"),
+                                           (NETWORK_MODULE_NAMES, initramfs.parent / "network-modules", "1")):
+            destination.mkdir()
+            for index, module in enumerate(list_modules(packages, names)):
+                module.rename(destination / f"{prefix}{index:02}-{module.name}")
         next(packages.glob("**/bin/busybox")).rename(initramfs / "busybox")
         next(packages.glob("boot/vmlinuz-*")).rename(initramfs.parent / "kernel")
         initramfs.parent.rename(directory)
@@ -122,24 +137,57 @@ def can_boot_with_kvm(kernel: Path) -> bool:
         return False
 
 
-def run_in_guest(kernel_package: str, command: Sequence[object], directory: Path, environment: Mapping[str, object],
-                 console_path: Path) -> int | None:
-    """Runs `command` as root in `directory`, with its output in `console_path`. Returns its exit status, if any."""
+@dataclass
+class Guest:
+    """The input of `process` goes to the guest's /dev/console."""
+
+    process: "subprocess.Popen[bytes]"
+    console_path: Path
+
+    def read_console(self) -> str:
+        return self.console_path.read_text(errors="replace")
+
+    def wait_for_exit(self) -> int | None:
+        """Returns the exit status of the command, if any."""
+        if self.process.wait() != 0:
+            raise subprocess.CalledProcessError(self.process.returncode, self.process.args)
+        statuses = re.findall(EXIT_PREFIX + r"(\d+)", self.read_console())
+        return int(statuses[-1]) if statuses else None
+
+
+@contextlib.contextmanager
+def start_guest(kernel_package: str, command: Sequence[object], directory: Path, environment: Mapping[str, object],
+                console_path: Path, network: Namespace | None = None) -> Iterator[Guest]:
+    """Starts `command` as root in `directory`, with its output in `console_path`. The guest ends with the context."""
     kernel_directory = prepare_kernel(kernel_package)
     words = ["env", *(f"{name}={value}" for name, value in environment.items()), *map(str, command)]
     with tempfile.TemporaryDirectory(prefix="rowan-guest-") as temporary_name, console_path.open("wb") as console:
         initramfs, archive, disk = (Path(temporary_name, name) for name in ("initramfs", "initramfs.cpio", "disk"))
         shutil.copytree(kernel_directory / "initramfs", initramfs)
+        kernel = kernel_directory / "kernel"
+        qemu_command = [*make_qemu_command(kernel, can_boot_with_kvm(kernel)), "-initrd", str(archive),
+                        "-drive", f"file={disk},format=raw,if=virtio,cache=unsafe",
+                        "-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"]
+        if network:
+            shutil.copytree(kernel_directory / "network-modules", initramfs / "modules", dirs_exist_ok=True)
+            qemu_command = [*network.command_prefix, *qemu_command, "-netdev", "user,id=network,ipv6=off",
+                            "-device", "virtio-net-pci,netdev=network,romfile="]
         (initramfs / "init").write_text(INIT_SCRIPT)
         (initramfs / "init").chmod(0o755)
         (initramfs / "command").write_text(COMMAND_SCRIPT.format(
-            directory=shlex.quote(str(directory)), command=shlex.join(words), exit_prefix=EXIT_PREFIX))
+            directory=shlex.quote(str(directory)), command=shlex.join(words), exit_prefix=EXIT_PREFIX,
+            network_commands=NETWORK_COMMANDS if network else ""))
         subprocess.run(f"find . | ./busybox cpio -o -H newc > ../{archive.name}", shell=True, cwd=initramfs, check=True)
         subprocess.run(["/sbin/mkfs.ext4", "-q", disk, f"{DISK_BYTES >> 10}k"], check=True)
-        kernel = kernel_directory / "kernel"
-        subprocess.run([*make_qemu_command(kernel, can_boot_with_kvm(kernel)), "-initrd", str(archive),
-                        "-drive", f"file={disk},format=raw,if=virtio,cache=unsafe",
-                        "-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"],
-                       stdin=subprocess.DEVNULL, stdout=console, check=True)
-    statuses = re.findall(EXIT_PREFIX + r"(\d+)", console_path.read_text(errors="replace"))
-    return int(statuses[-1]) if statuses else None
+        with subprocess.Popen(qemu_command, stdin=subprocess.PIPE, stdout=console, bufsize=0) as process:
+            try:
+                yield Guest(process, console_path)
+            finally:
+                process.kill()
+
+
+def run_in_guest(kernel_package: str, command: Sequence[object], directory: Path, environment: Mapping[str, object],
+                 console_path: Path) -> int | None:
+    """As start_guest, but returns the command's exit status, if any."""
+    with start_guest(kernel_package, command, directory, environment, console_path) as guest:
+        return guest.wait_for_exit()

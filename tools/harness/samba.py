@@ -5,7 +5,7 @@ import os
 import signal
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -42,6 +42,22 @@ class SambaClient:
         self.run(f'put upload "{path}"')
 
 
+def configure_server(directory: Path, interface: str, port: int, shares: Mapping[str, Path],
+                     *settings: str) -> list[str]:
+    """Returns the command of an smbd that keeps all of its state in `directory`."""
+    config = directory / "smb.conf"
+    config.write_text("\n".join([
+        "[global]", f"include = {SETTINGS_PATH}", f"smb ports = {port}", f"interfaces = {interface}",
+        "bind interfaces only = yes", "disable netbios = yes", "netbios name = localhost", "load printers = no",
+        "rpc start on demand helpers = no", f"log file = {directory}/log", *settings,
+        *(f"{name} = {directory}" for name in PRIVATE_DIRECTORIES),
+        *(f"[{name}]\npath = {path}\nread only = no" for name, path in shares.items())]))
+    subprocess.run(["pdbedit", "--configfile", config, "--create", "--user", "root", "--password-from-stdin"],
+                   check=True, input=b"password\n" * 2, stdout=subprocess.DEVNULL)
+    return ["/usr/sbin/smbd", "--foreground", "--no-process-group", "--configfile", str(config),
+            "--log-basename", str(directory)]
+
+
 @contextlib.contextmanager
 def share_directory(cluster: Cluster, path: Path, *settings: str) -> Iterator[SambaClient]:
     """Runs an smbd that has a loopback port and directories of its own."""
@@ -51,16 +67,8 @@ def share_directory(cluster: Cluster, path: Path, *settings: str) -> Iterator[Sa
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         port = reservation.getsockname()[1]
-        config = directory / "smb.conf"
-        config.write_text("\n".join([
-            "[global]", f"include = {SETTINGS_PATH}", f"smb ports = {port}", "interfaces = 127.0.0.1",
-            "bind interfaces only = yes", "disable netbios = yes", "netbios name = localhost", "load printers = no",
-            "rpc start on demand helpers = no", f"log file = {directory}/log", *settings,
-            *(f"{name} = {directory}" for name in PRIVATE_DIRECTORIES), "[share]", f"path = {path}", "read only = no"]))
-        subprocess.run(["pdbedit", "--configfile", config, "--create", "--user", "root", "--password-from-stdin"],
-                       check=True, input=b"password\n" * 2, stdout=subprocess.DEVNULL)
-        server = subprocess.Popen(["/usr/sbin/smbd", "--foreground", "--no-process-group", "--configfile", config,
-                                   "--log-basename", directory], stdin=subprocess.DEVNULL, start_new_session=True)
+        command = configure_server(directory, "127.0.0.1", port, {"share": path}, *settings)
+        server = subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True)
         try:
             client = SambaClient(directory, port)
             wait_until(lambda: client.try_run("ls").returncode == 0, "smbd serves the share")
