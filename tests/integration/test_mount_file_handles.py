@@ -3,7 +3,10 @@
 import ctypes
 import errno
 import os
+import shutil
 import sys
+
+import pytest
 
 from harness import wait_until
 from mount_support import expect_errno, requires_root
@@ -150,3 +153,34 @@ def test_outage_does_not_make_a_handle_stale(create_cluster, fuse):
     cluster.kill_nodes("gateway-0")
     assert LIBC.open_by_handle_at(root_descriptor, handle, os.O_RDONLY) < 0 and ctypes.get_errno() == errno.ENOMEM
     os.close(root_descriptor)
+
+
+@pytest.mark.parametrize("is_release", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="handle-after-restore: a restored cluster gives its lost inode numbers out again", raises=AssertionError))])
+def test_handle_of_a_file_that_a_backup_lacks_is_stale_in_the_restored_cluster(create_cluster, fuse, is_release):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    cluster.run("volume", "create", "assets")
+    nodes, backup = cluster.directory / "nodes", cluster.root / "backup"
+
+    def create_directory(name):
+        """Returns a mount that has it, and its handle."""
+        cluster.start()
+        root = path = cluster.mount("assets").path
+        (root / name).mkdir()
+        if is_release:
+            cluster.run("release", "publish", "assets")
+            root = cluster.mount_release("assets").path
+            path = root / "releases/1/assets"
+        return root, get_handle(path / name)
+
+    cluster.stop()
+    shutil.copytree(nodes, backup)
+    _, lost_handle = create_directory("lost")
+    cluster.remove_clients()
+    cluster.stop()
+    shutil.rmtree(nodes)
+    backup.rename(nodes)
+    root, new_handle = create_directory("new")
+    assert new_handle != lost_handle
+    with expect_errno(errno.ESTALE):
+        use_handle(root, lost_handle, read_path)
