@@ -22,3 +22,70 @@ rehearses the scripts.
 | 120 | 6 | 3 | A store and a gateway, in 8 racks (6 in the twentieth) |
 | 20 | 1 | 6 | 2 sites |
 | 100 | 5 | 5 | 64 hosts |
+
+The machines are VMs whose network is a tunnel in user space. Every figure is from one run of `tools/farm_wave.py`, with the options of
+[the earlier wave](farm-wave.md). The load has its own cluster on the same machines, with 16 MiB of cache per gateway and a volume of 4 GiB, or 200 MiB in the twentieth.
+
+## Commit 6f942216
+
+No run had a wrong answer or an error, and no acknowledged write was lost. The rates and latencies missed their goals.
+
+### The wave and its release
+
+| | Default: twentieth | Farm, with one site down | Recommended: twentieth | Farm |
+|---|---|---|---|---|
+| Tasks that began within the 30 s | 924 | 12,370 | 927 | 15,500 on 94 machines |
+| The same per host, of linear | | **67%** | | 89% |
+| The last task has ended, s | 39 | 100 | 40 | 54 |
+| Tasks per second until then | 23.6 | 124 | 22.9 | 289 |
+| The same per host, of linear | | **26%** | | **67%** |
+| Cold start: median, slowest, s | 4.2, 7.3 | 5.8, 38.6 | 3.4, 5.3 | 3.2, 10.0 |
+| A read of a tile, mean, ms | 10 | 20 | 11 | 13 |
+| The hosts' CPU time per task, ms | 858 | 1,275 | 866 | 986 |
+| Stolen from the machines of stores and gateways, % of the time that they wanted | 11 | 26 | 16 | 26 |
+
+Four machines decide the default wave's rate: without them it is 228 tasks per second, and ends after 53 s. The slowest machines lost 60% of their CPU
+time. Six machines were still busy with the first wave, missed the start of the second, and are left out of it.
+
+The release was staged in 12.6 s, beside 19 commits of transactions. Half of the hosts resolved it within 0.96 s of the start of its activation, 99% within 1.29 s,
+and the last after **2.10 s**. Without those four machines, the last took 1.61 s. None went back or read a mixed texture set.
+
+### The peak load
+
+| Load | Operations per second | Reads: p50, p99, ms | Writes |
+|---|---|---|---|
+| Twentieth, open loop | 2,000 | 5, 15 | 11, 22 |
+| | 82,500, its share of the peak | 27, 84 | 36, 90 |
+| Twentieth, closed loop | 129,000 | 43, 210 | 52, 218 |
+| Farm, open loop | 10,000 | 17, 61 | 18, 65 |
+| | 500,000 | 90, 445 | 71, 445 |
+| Farm, closed loop | **538,000**, which is 21% of linear | 155, 1,242 | 130, 1,107 |
+
+I had guessed that a machine per gateway would double the packets that are available. It did not: these machines sent 11,000 to 15,000 per second, at about 50 µs of the
+tunnel's CPU time for each one sent or received. So the packets per operation decide the rate, and they grow with the farm.
+
+| Closed loop | Twentieth | Farm |
+|---|---|---|
+| Writes to sockets per operation: gateways; stores | 0.47; 0.06 | 1.35; 0.49 |
+| Reads per message from a store | 9.1 | 1.5 |
+| Hits of the gateways' payload caches | 44% | 19% |
+
+- Each gateway reads from all stores, so the replies of stores arrive one by one, and so do those to a session. A cache cannot help: with 120 gateways, a hot block is
+  rewritten 12 times between two reads of one gateway.
+- The gateways admitted 456 of their 1,170 requests, and the others waited for 133 ms on average. The limit falls when the waits downstream grow, which makes the batches smaller.
+- The leader's loop had 78% of a core at 49,000 writes per second, and its three query loops 60 to 73% each, mostly to replay changes.
+- `batch_delay = "5ms"` on stores and gateways gained nothing: 469,000 on the 105 machines that were left after the faults, during their repair.
+
+### Faults
+
+| Fault at 300,000 operations per second | Longest request in the majority, s |
+|---|---|
+| None | 1.0 |
+| A gateway pauses for 30 s | 1.1 |
+| The leader falls silent and loses power, during that pause | **3.5** |
+| A rack with a meta server, and 320 hosts, are cut off for 9 s | 1.8; the end of the partition is hidden by the minority's requests |
+| Another rack is destroyed | 2.3 |
+
+Afterwards every block was compared with the 2,101,390 acknowledged writes. Then all servers lost power under 200,000 operations per second, and restarted
+without that rack and the leader's meta server. Nothing was served for 13 s, which includes the restart's commands. The oldest requests took 34 s, and the rate was uneven
+for 10 s. None of 817,210 acknowledged writes was lost.
