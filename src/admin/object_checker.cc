@@ -1,7 +1,7 @@
 #include "admin/object_checker.h"
 
 #include "payload/erasure_code.h"
-#include "payload/placement.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/node_check.h"
 #include "rpc/schema/store.h"
 
@@ -36,6 +36,9 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
       inspections.push_back({usage});
       ++report.object_count;
       report.object_bytes += usage.size;
+      const PlacementGroupId group = usage.object.placement.group();
+      if (group.value() > admin_.topology().placement_groups.size()) ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
+      report.class_bytes[std::string(GetClassDisplayName(GetStorageClass(admin_.topology(), group)))] += usage.size;
     }
     admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), inspections));
     for (const Inspection& inspection : inspections) {

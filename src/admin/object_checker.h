@@ -18,6 +18,7 @@ namespace rowan {
 struct VolumeCheckReport {
   uint64_t object_count = 0;
   uint64_t object_bytes = 0;
+  std::map<std::string, uint64_t> class_bytes;  // The parts of `object_bytes`, by the name of their storage class.
   // The copies and fragments that these objects should have, and their size without checksums.
   uint64_t stored_count = 0;
   uint64_t stored_bytes = 0;

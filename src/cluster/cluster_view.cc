@@ -61,6 +61,8 @@ struct ReplicatedState {
   // Set from the catalog's refusal of this node's certificate until a heartbeat succeeds. Such a node would never learn
   // of a revocation, not even of its own, so it serves no host.
   std::shared_ptr<std::atomic<bool>> is_rejected = std::make_shared<std::atomic<bool>>(false);
+  // Each loop adds the reads and writes that it has served, at each heartbeat.
+  std::shared_ptr<std::atomic<uint64_t>> unreported_request_count = std::make_shared<std::atomic<uint64_t>>(0);
   std::shared_ptr<ClientThrottle> client_throttle = std::make_shared<ClientThrottle>();
 };
 
@@ -115,6 +117,11 @@ struct ClusterView::State : ReplicatedState {
   RpcServer& rpc_server;
   const NodeInfo self;
   const ClusterViewOptions options;
+
+  // The part of `load_meter`'s count that is in `unreported_request_count` already.
+  uint64_t shared_request_count = 0;
+  TimePoint request_rate_time;
+  uint32_t host_request_rate = 0;
 
   WaitQueue topology_changed;
   GrantTable grants;
@@ -383,6 +390,12 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
   const TimePoint send_time = runtime.Now();
   request.report = CreateReport();
+  // Heartbeats that follow each other closely keep the last rate.
+  if (const Duration interval = send_time - request_rate_time; interval >= options.heartbeat_interval / 2) {
+    host_request_rate = static_cast<uint32_t>(unreported_request_count->exchange(0) * 1s / interval);
+    request_rate_time = send_time;
+  }
+  request.report.host_request_rate = host_request_rate;
   request.rate_usages = client_throttle->MeasureUsage(send_time);
   request.is_stopping = is_stopping;
   request.has_redirected_hosts = hand_over_time && send_time >= *hand_over_time + kHostRedirectionDuration;
@@ -407,6 +420,8 @@ Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& respo
   available_bytes = response.available_bytes.value_or(available_bytes);
   if (response.available_bytes) are_stores_nearly_full = response.are_stores_nearly_full;
   gateway_loads = response.gateway_loads;
+  const uint64_t request_count = load_meter.CountReadsAndWrites();
+  *unreported_request_count += request_count - std::exchange(shared_request_count, request_count);
   hand_over_time = response.should_hand_over ? std::optional(hand_over_time.value_or(runtime.Now())) : std::nullopt;
   RedirectHostsIfNeeded();
   const LogIndex previous_version = topology.version;

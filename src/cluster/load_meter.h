@@ -47,6 +47,7 @@ class LoadMeter {
   std::vector<RequestSample> ListSamples(Duration duration) const {
     return sampler_.ListSamples(runtime_.Now() - std::clamp(duration, Duration::zero(), kMaxSampledDuration));
   }
+  uint64_t CountReadsAndWrites() const { return total_.read_count + total_.write_count; }
   // The metered requests in progress.
   const size_t& active_request_count() const { return active_request_count_; }
 

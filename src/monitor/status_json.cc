@@ -4,6 +4,7 @@
 
 #include "catalog/state/names.h"
 #include "node/config_fields.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -26,7 +27,10 @@ Json ConvertToJson(const NodeStatus& node) {
   }
   if (node.maintenance_duration > Duration::zero()) json["maintenance_seconds"] = node.maintenance_duration / 1s;
   if (node.info.kind == NodeKind::kMeta) json["cell"] = node.info.cell;
-  if (node.info.kind == NodeKind::kStore) json["placement_group_count"] = node.placement_group_count;
+  if (node.info.kind == NodeKind::kStore) {
+    json["placement_group_count"] = node.placement_group_count;
+    json["class"] = GetClassDisplayName(node.info.storage_class);
+  }
   if (!node.report.http_address.empty()) json["http_address"] = node.report.http_address;
   return json;
 }
@@ -90,6 +94,12 @@ std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& 
   return overview.is_candidate ? "candidate" : "active";
 }
 
+std::string GetLayoutName(const StorageClassStatus& storage_class) {
+  if (storage_class.is_bucket) return "bucket";
+  const uint32_t count = storage_class.data_fragment_count;
+  return count == 0 ? "none" : count == 1 ? "copies" : fmt::format("{}+{}", count, kParityFragmentCount);
+}
+
 std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids) {
   std::vector<std::string> names;
   names.reserve(ids.size());
@@ -111,7 +121,16 @@ Json ConvertToJson(const ClusterStatus& status) {
             {"changing_placement_group_count", status.changing_placement_group_count},
             {"degraded_placement_group_count", status.degraded_placement_group_count},
             {"nodes", Json::array()},
-            {"groups", Json::array()}};
+            {"groups", Json::array()},
+            {"storage_classes", Json::array()}};
+  for (const StorageClassStatus& entry : status.storage_classes) {
+    json["storage_classes"].push_back({{"name", GetClassDisplayName(entry.name)},
+                                       {"layout", GetLayoutName(entry)},
+                                       {"store_count", entry.store_count},
+                                       {"capacity_bytes", entry.capacity_bytes},
+                                       {"used_bytes", entry.used_bytes},
+                                       {"available_bytes", entry.available_bytes}});
+  }
   for (const Problem& problem : status.findings) {
     json["findings"].push_back({{"severity", GetSeverityName(problem.severity)},
                                 {"kind", GetProblemKindName(problem.kind)},

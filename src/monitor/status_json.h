@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 std::string_view GetStateName(const NodeStatus& node);
 // "current", "staging", "active" or "retiring".
 std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview);
+// Such as "4+2", "copies" or "bucket"; "none" for a class that cannot take data yet.
+std::string GetLayoutName(const StorageClassStatus& storage_class);
 std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids);
 
 Json ConvertToJson(const ClusterStatus& status);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "cluster/name_rules.h"
 #include "rpc/schema/session_limits.h"
 #include "runtime/local_files.h"
 
@@ -112,6 +113,12 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   }
   table.ReadSize("gateway.min_coded_size", node.gateway.payload.min_coded_object_bytes);
   table.Read("meta.recoding_age", node.meta.shard.recoding_age);
+  table.ReadSize("meta.busy_archive_rate", node.meta.shard.busy_archive_bytes_per_second);
+  if (const uint64_t bytes = node.meta.shard.busy_archive_bytes_per_second; bytes < kKiB) {
+    table.Fail(fmt::format("meta.busy_archive_rate is only {} bytes per second; give it a unit, as in \"2M\"", bytes));
+  }
+  // The catalog records it when the store is added.
+  table.ReadWith(kStoreClassKey, [](const std::string& name) { return ValidateName("storage class", name); });
   table.ReadSize("store.capacity", node.store.capacity_bytes);
   if (const uint64_t bytes = node.store.capacity_bytes; bytes > 0 && bytes < kMiB) {
     table.Fail(fmt::format("store.capacity is only {} bytes; give it a unit, as in \"{}G\"", bytes, bytes));

@@ -11,6 +11,7 @@ namespace rowan {
 
 // How many nodes share this node's machine, and therefore its memory.
 inline constexpr char kMachineNodeCountKey[] = "machine_node_count";
+inline constexpr char kStoreClassKey[] = "store.class";
 
 // Settings of other roles are valid and have no effect, so that one table can serve a whole cluster.
 void ReadSettings(const ConfigTable& table, ServerConfig& config);

@@ -4,6 +4,7 @@
 
 #include "node/config_fields.h"
 #include "node/settings.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -52,6 +53,15 @@ std::string FormatTopologyFile(const PlannedNode& node) {
     text += fmt::format("listen_address = {}\n", QuoteTomlString(node.listen_address));
   }
   return text + "\n[nodes.settings]\n" + FormatSettings(node.settings);
+}
+
+NodeInfo MakeNodeInfo(const PlannedNode& node) {
+  NodeInfo info = node.info;
+  const Result<ConfigTable> table = ConfigTable::Parse(FormatSettings(node.settings), info.name);
+  ROWAN_CHECK(table.ok());
+  if (info.kind == NodeKind::kStore) table->Read(kStoreClassKey, info.storage_class);
+  if (info.storage_class == kDefaultClassName) info.storage_class.clear();
+  return info;
 }
 
 std::string GetAddressHost(const Address& address) { return address.substr(0, address.rfind(':')); }

@@ -22,6 +22,8 @@ Result<std::vector<PlannedNode>> LoadTopologyFile(const std::string& path, const
 Result<Settings> LoadSharedSettings(const std::string& path);
 // A topology file that lists only `node`.
 std::string FormatTopologyFile(const PlannedNode& node);
+// What the catalog is to record: `node.info`, with the storage class from its settings.
+NodeInfo MakeNodeInfo(const PlannedNode& node);
 
 std::string GetAddressHost(const Address& address);
 

@@ -11,6 +11,8 @@ namespace rowan {
 
 // What commands call the default class.
 inline constexpr std::string_view kDefaultClassName = "default";
+// What `volume set --cold-class` takes to stop moving data. No class has this name.
+inline constexpr std::string_view kNoClassName = "none";
 // Of a forward's target in a bucket.
 inline constexpr size_t kMaxBucketObjectBytes = 64 * kMiB;
 
@@ -39,6 +41,11 @@ inline std::optional<StorageClassId> FindStorageClassId(const Topology& topology
   const auto found = std::ranges::find(topology.placement_groups, storage_class, &PlacementGroup::storage_class);
   if (found == topology.placement_groups.end()) return std::nullopt;
   return StorageClassId(found - topology.placement_groups.begin() + 1);
+}
+
+inline bool IsBucketClass(const Topology& topology, std::string_view storage_class) {
+  const std::optional<StorageClassId> id = FindStorageClassId(topology, storage_class);
+  return id && IsBucketGroup(topology, *id);
 }
 
 // The classes that have stores which have not been removed. The default class is always the first.

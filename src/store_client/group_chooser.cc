@@ -1,6 +1,7 @@
 #include "store_client/group_chooser.h"
 
 #include "payload/erasure_code.h"
+#include "payload/storage_classes.h"
 #include "store_client/home_store.h"
 
 namespace rowan {
@@ -19,50 +20,53 @@ constexpr size_t kMaxFullyConnectedStoreCount = 16;
 constexpr int kLargeClusterRotationFactor = 16;
 
 bool IsLargeCluster(const Topology& topology) {
-  const auto is_store = [](const auto& entry) { return entry.second.kind == NodeKind::kStore; };
+  const auto is_store = [](const auto& entry) { return IsStoreOfClass(entry.second, {}); };
   return std::cmp_greater(std::ranges::count_if(topology.nodes, is_store), kMaxFullyConnectedStoreCount);
 }
 
 }  // namespace
 
-Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Coding coding) {
+Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Coding coding,
+                                                      const std::string& storage_class) {
+  ClassCursors& cursors = storage_class.empty() ? default_cursors_ : cold_cursors_[storage_class];
   if (coding == Coding::kRequired || (coding != Coding::kNever && object_bytes >= options_.min_coded_object_bytes)) {
-    UpdateCursor(coded_cursor_, /*is_coded=*/true);
-    if (coded_cursor_.rating >= (coding == Coding::kWithQuorum ? GroupRating::kDegraded : GroupRating::kAvoided)) {
-      coded_cursor_.assigned_bytes += object_bytes;
-      const PlacementGroup& group = *FindPlacementGroup(context_.cluster.topology(), coded_cursor_.group);
-      return PlacementChoice{MakeCodedPlacement(coded_cursor_.group, group.data_fragment_count, object_bytes)};
+    UpdateCursor(cursors.coded, /*is_coded=*/true, storage_class);
+    if (cursors.coded.rating >= (coding == Coding::kWithQuorum ? GroupRating::kDegraded : GroupRating::kAvoided)) {
+      cursors.coded.assigned_bytes += object_bytes;
+      const PlacementGroup& group = *FindPlacementGroup(context_.cluster.topology(), cursors.coded.group);
+      return PlacementChoice{MakeCodedPlacement(cursors.coded.group, group.data_fragment_count, object_bytes)};
     }
   }
   if (coding == Coding::kRequired) {
-    const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), coded_cursor_.group);
+    const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), cursors.coded.group);
     const bool is_full =
         group != nullptr && std::ranges::any_of(group->stores, [this](NodeId store) { return health_.IsFull(store); });
     return MakeError(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                      "no coded group has all its stores available");
   }
-  if (object_bytes <= PayloadOptions::kMaxHomeObjectBytes) {
+  if (storage_class.empty() && object_bytes <= PayloadOptions::kMaxHomeObjectBytes) {
     if (const std::optional<PlacementChoice> choice = ChooseHomePlacement()) return *choice;
   }
-  UpdateCursor(copied_cursor_, /*is_coded=*/false);
-  if (copied_cursor_.rating == GroupRating::kAbsent) {
+  UpdateCursor(cursors.copied, /*is_coded=*/false, storage_class);
+  if (cursors.copied.rating == GroupRating::kAbsent) {
     return MakeError(ErrorCode::kUnavailable, "the topology has no placement groups yet");
   }
-  if (copied_cursor_.rating == GroupRating::kFull) {
+  if (cursors.copied.rating == GroupRating::kFull) {
     return MakeError(ErrorCode::kNoSpace, "every placement group is full");
   }
-  copied_cursor_.assigned_bytes += object_bytes;
-  return PlacementChoice{copied_cursor_.group};
+  cursors.copied.assigned_bytes += object_bytes;
+  return PlacementChoice{cursors.copied.group};
 }
 
 Result<PlacementGroupId> GroupChooser::ChooseUploadGroup(PlacementGroupId connected_group) {
   const Topology& topology = context_.cluster.topology();
   const PlacementGroup* group = FindPlacementGroup(topology, connected_group);
-  if (group != nullptr && group->is_coded() && RateGroup(*group) == GroupRating::kHealthy && IsLargeCluster(topology)) {
+  if (group != nullptr && group->is_coded() && group->storage_class.empty() &&
+      RateGroup(*group) == GroupRating::kHealthy && IsLargeCluster(topology)) {
     return connected_group;
   }
   Cursor cursor;
-  UpdateCursor(cursor, /*is_coded=*/true);
+  UpdateCursor(cursor, /*is_coded=*/true, /*storage_class=*/{});
   if (cursor.rating != GroupRating::kHealthy) {
     return MakeError(ErrorCode::kUnavailable, "no coded group has all its stores available");
   }
@@ -105,7 +109,7 @@ double GroupChooser::ComputeFillCost(const PlacementGroup& group) {
   return cost;
 }
 
-void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
+void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded, std::string_view storage_class) {
   const Topology& topology = context_.cluster.topology();
   const TimePoint now = context_.runtime.Now();
   const PlacementGroup* current = FindPlacementGroup(topology, cursor.group);
@@ -114,10 +118,13 @@ void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
        (current == nullptr || RateGroup(*current) >= cursor.rating))) {
     return;
   }
-  const uint32_t data_fragment_count = is_coded ? GetCurrentDataFragmentCount(topology) : 1;
+  const uint32_t data_fragment_count = is_coded ? GetCurrentDataFragmentCount(topology, storage_class) : 1;
   std::vector<PlacementGroupId> candidates;
   for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology, id); ++id) {
-    if (group->is_coded() == is_coded && group->data_fragment_count == data_fragment_count) candidates.push_back(id);
+    if (group->is_coded() == is_coded && group->data_fragment_count == data_fragment_count &&
+        group->storage_class == storage_class) {
+      candidates.push_back(id);
+    }
   }
   cursor = {};
   double min_cost = 0;

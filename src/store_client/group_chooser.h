@@ -13,7 +13,7 @@ class GroupChooser {
       : context_(context), options_(options), health_(health) {}
 
   // As PayloadClient::ChoosePlacement.
-  Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
+  Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding, const std::string& storage_class);
   // As PayloadClient::ChooseUploadGroup.
   Result<PlacementGroupId> ChooseUploadGroup(PlacementGroupId connected_group);
   // As PayloadClient::AreAllMembersReady.
@@ -33,11 +33,16 @@ class GroupChooser {
     uint64_t assigned_bytes = 0;
   };
 
+  struct ClassCursors {
+    Cursor copied;
+    Cursor coded;
+  };
+
   GroupRating RateGroup(const PlacementGroup& group);
   // The sum of the squares of the members' fills.
   double ComputeFillCost(const PlacementGroup& group);
   // Moves `cursor` to the best group that a short search finds, if its own has had its turn or has become worse.
-  void UpdateCursor(Cursor& cursor, bool is_coded);
+  void UpdateCursor(Cursor& cursor, bool is_coded, std::string_view storage_class);
   // Nothing unless this node has a home store in a healthy group.
   std::optional<PlacementChoice> ChooseHomePlacement();
   std::optional<PlacementChoice> FindHomePlacement();
@@ -45,8 +50,8 @@ class GroupChooser {
   NodeContext context_;
   const PayloadOptions& options_;
   StoreHealth& health_;
-  Cursor copied_cursor_;
-  Cursor coded_cursor_;
+  ClassCursors default_cursors_;
+  std::map<std::string, ClassCursors> cold_cursors_;
   std::optional<PlacementChoice> home_placement_;
   TimePoint home_rotation_time_;
 };

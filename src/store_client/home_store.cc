@@ -11,7 +11,7 @@ constexpr Duration kRotationInterval = 60s;
 std::vector<NodeId> ListActiveNodes(const Topology& topology, NodeKind kind) {
   std::vector<NodeId> ids;
   for (const auto& [id, node] : topology.nodes) {
-    if (node.kind == kind && node.state == NodeState::kActive) ids.push_back(id);
+    if (node.kind == kind && node.state == NodeState::kActive && node.storage_class.empty()) ids.push_back(id);
   }
   return ids;
 }

@@ -1,8 +1,10 @@
 #include "store_client/payload_client.h"
 
 #include "payload/erasure_code.h"
+#include "payload/storage_classes.h"
 #include "store_client/cached_reader.h"
 #include "store_client/group_chooser.h"
+#include "store_client/object_inspector.h"
 #include "store_client/read_planner.h"
 #include "store_client/replica_reader.h"
 #include "store_client/replica_writer.h"
@@ -49,8 +51,9 @@ PayloadClient::PayloadClient(NodeContext context, PayloadOptions options, std::s
     : state_(std::make_unique<State>(context, options, std::move(cache))) {}
 PayloadClient::~PayloadClient() = default;
 
-Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Coding coding) {
-  return state_->chooser.ChoosePlacement(object_bytes, coding);
+Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Coding coding,
+                                                       const std::string& storage_class) {
+  return state_->chooser.ChoosePlacement(object_bytes, coding, storage_class);
 }
 
 bool PayloadClient::AreAllMembersReady(PlacementGroupId group) { return state_->chooser.AreAllMembersReady(group); }
@@ -73,7 +76,7 @@ Result<PlacementGroupId> PayloadClient::ChooseUploadGroup(PlacementGroupId conne
 Task<Status> PayloadClient::PutUploadedObject(ObjectRange range, std::string uploader) {
   const Placement placement = range.object.placement;
   const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), placement.group());
-  if (group == nullptr || !group->is_coded() || range.offset != 0 ||
+  if (group == nullptr || !group->is_coded() || !group->storage_class.empty() || range.offset != 0 ||
       placement != MakeCodedPlacement(placement.group(), group->data_fragment_count, range.length)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{} bytes at offset {} are not all of the coded object {}",
                         range.length, range.offset, range.object);
@@ -119,6 +122,21 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
   co_return result->status;
 }
 
+Task<Status> PayloadClient::VerifyObject(ObjectId object, BufferList data) {
+  const NodeContext& context = state_->context;
+  const auto size = static_cast<uint32_t>(data.size());
+  std::vector<Inspection> inspections{{{object, size}}};
+  ObjectInspector inspector(context.rpc_client, /*verifies_checksums=*/true, PayloadOptions::kSilenceTimeout);
+  co_await inspector.InspectObjects(context.cluster.topology(), inspections);
+  if (const Inspection& inspection = inspections.front(); !inspection.IsComplete()) {
+    co_return MakeError(ErrorCode::kUnavailable, "only {} of the {} stores of the new object {} have verified it",
+                        inspection.intact.count(), inspection.expected_count, object);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList stored, co_await ReadRange({object, 0, size}));
+  if (stored == data) co_return {};
+  co_return MakeError(ErrorCode::kCorrupt, "the new object {} differs from its sources", object);
+}
+
 std::vector<StoreSpace> PayloadClient::ListMemberSpace(PlacementGroupId id) {
   std::vector<StoreSpace> members;
   if (const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), id)) {
@@ -160,6 +178,7 @@ Task<Status> PayloadClient::DeleteObjects(std::vector<ObjectId> objects) {
     if (const Status& result = results[index++]; !result.ok()) failures.emplace(store, result);
   }
   for (const auto& [group, holders] : holders_by_group) {
+    if (!GetStorageClass(state_->context.cluster.topology(), group).empty()) continue;
     if (!holders.empty() && std::ranges::all_of(holders, [&](NodeId store) { return failures.contains(store); })) {
       co_return MakeError(ErrorCode::kUnavailable, "no store of placement group {} has confirmed a deletion: {}", group,
                           failures.at(holders.front()));

@@ -58,7 +58,7 @@ class PayloadClient : public RangeReader {
   // A group whose stores are responsive and have space: a coded one if `coding` and the size allow it, and otherwise
   // one with copies, where a gateway's small object goes to a home store (home_store.h). Errors: kUnavailable,
   // kNoSpace.
-  Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
+  Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding, const std::string& storage_class = {});
   // False if a put with `needs_all_fragments` into the group is expected to fail.
   bool AreAllMembersReady(PlacementGroupId group);
   // Whether enough of the stores of `group` seem ready for a put to succeed.
@@ -77,6 +77,8 @@ class PayloadClient : public RangeReader {
   std::optional<DirectReadPlan> PlanRead(const std::string& client_name, const ExtentMap& map, ByteRange range);
   // Sends `request` to a member of its target's group.
   Task<Status> RewriteOnStore(RewriteRangesRequest request);
+  // Succeeds if every member of its group has an intact part of `object`, and a read from them returns `data`.
+  Task<Status> VerifyObject(ObjectId object, BufferList data);
   std::vector<StoreSpace> ListMemberSpace(PlacementGroupId id);
   // Copies an object that has been put into the cache.
   void CacheObject(const ObjectId& object, const BufferList& data);
@@ -84,7 +86,8 @@ class PayloadClient : public RangeReader {
   // kNotFound if the object is gone, and kUnavailable within 2 s if no good copy can be reached.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
   // For objects that are proven dead (I13). It waits for all reachable stores, and returns kUnavailable unless at
-  // least one holder of each object has deleted it. Repair passes the deletion on to the other holders.
+  // least one holder of each object has deleted it. Repair passes the deletion on to the other holders. A failure
+  // outside the default class is no error, so that it keeps no space there: the sweeps of that class find the object.
   Task<Status> DeleteObjects(std::vector<ObjectId> objects);
 
  private:

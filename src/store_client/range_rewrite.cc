@@ -21,7 +21,9 @@ Task<Status> RewriteRanges(PayloadClient& payload, RewriteRangesRequest request)
   }
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data,
                             co_await ReadFileRange(payload, concatenation, {0, concatenation.file_size}));
-  co_return co_await payload.PutObject(request.target, std::move(data), request.options);
+  ROWAN_CO_RETURN_IF_ERROR(co_await payload.PutObject(request.target, data, request.options));
+  if (!request.verifies_target) co_return {};
+  co_return co_await payload.VerifyObject(request.target, std::move(data));
 }
 
 }  // namespace rowan

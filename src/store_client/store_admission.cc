@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "payload/storage_classes.h"
 #include "rpc/link.h"
 
 namespace rowan {
@@ -20,7 +21,7 @@ ResourceLoad StoreAdmission::GetLoad(uint64_t /*request_class*/, Lane lane) {
   std::vector<Duration> delays;
   std::vector<double> utilizations;
   for (const auto& [id, node] : context_.cluster.topology().nodes) {
-    if (node.kind != NodeKind::kStore || client.GetLastReceiveTime(node.address) < oldest_valid_time) continue;
+    if (!IsStoreOfClass(node, {}) || client.GetLastReceiveTime(node.address) < oldest_valid_time) continue;
     delays.push_back(client.GetSendDelay(node.address) + client.GetQueueingDelay(node.address));
     utilizations.push_back(client.GetServerUtilization(node.address));
   }

@@ -2,6 +2,7 @@
 
 #include "cluster/slow_nodes.h"
 #include "payload/placement.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/store.h"
 
 namespace rowan {
@@ -129,12 +130,13 @@ Task<> StoreHealth::CompareWhileSlow(NodeId store) {
 }
 
 Task<bool> StoreHealth::IsSlowerThanAnother(NodeId store) {
-  std::vector<const NodeInfo*> others;
-  for (const auto& [id, node] : context_.cluster.topology().nodes) {
-    if (node.kind == NodeKind::kStore && id != store && IsUsable(id)) others.push_back(&node);
-  }
   const NodeInfo* node = FindStore(context_.cluster.topology(), store);
-  if (node == nullptr || others.empty()) co_return false;
+  if (node == nullptr) co_return false;
+  std::vector<const NodeInfo*> others;
+  for (const auto& [id, other] : context_.cluster.topology().nodes) {
+    if (IsStoreOfClass(other, node->storage_class) && id != store && IsUsable(id)) others.push_back(&other);
+  }
+  if (others.empty()) co_return false;
   std::vector<Task<Result<Duration>>> probes;
   for (const NodeInfo* probed : {node, others[context_.runtime.GetRandomBelow(others.size())]}) {
     probes.push_back(MeasureRoundTripTime(context_.rpc_client, probed->address, options_.timeout));

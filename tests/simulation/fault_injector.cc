@@ -437,13 +437,15 @@ Task<> FaultInjector::ReplaceNode() {
   const NodeInfo model = cluster_.GetNode(random_.Choose(ListHosts(/*includes_clients=*/false)));
   const NodeKind kind = model.kind;
   if (!replaced_kinds_.insert(kind).second) co_return;
-  const std::string added_name = co_await cluster_.AddNode(kind, model.cell);
+  const std::string added_name = co_await cluster_.AddNode(kind, model.cell, model.storage_class);
   LogInfo("fault: added {}", added_name);
   co_await WaitForFaultDuration();
   std::vector<std::string> names = cluster_.ListNodes(kind);
   // Clients without failover may depend on these.
   std::erase_if(names, [&](const std::string& name) {
-    return cluster_.GetNode(name).cell != model.cell || name == "gateway-0" || name == "gateway-1" || name == "site-0";
+    const NodeInfo& node = cluster_.GetNode(name);
+    return node.cell != model.cell || node.storage_class != model.storage_class || name == "gateway-0" ||
+           name == "gateway-1" || name == "site-0";
   });
   co_await DrainAndRemoveNode(random_.Choose(names));
 }

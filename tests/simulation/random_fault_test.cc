@@ -12,6 +12,7 @@
 #include <atomic>
 #include <thread>
 
+#include "simulation/class_moves.h"
 #include "simulation/fault_injector.h"
 #include "simulation/tunables.h"
 
@@ -19,12 +20,16 @@ namespace rowan {
 namespace {
 
 constexpr uint64_t kDefaultSeedCount = 300;
+constexpr uint64_t kColdClassSeedCount = 30;
 constexpr Duration kFaultDuration = 10s;
 // Ends a seed that loops without advancing virtual time.
 constexpr unsigned kMaxSeedSeconds = 1200;
 
-// Each of these must be reached by some of kDefaultSeedCount seeds.
+// Each of these must be reached by some of kDefaultSeedCount seeds, and the first ones by those with a cold class.
+constexpr size_t kColdClassMetricCount = 2;
 constexpr std::array kRareMetrics = {
+    "shard_archived_bytes_total",
+    "shard_recalled_bytes_total",
     "attachment_fences_total",
     "catalog_abandoned_publish_attempts_total",
     "client_direct_read_bytes_total",
@@ -105,7 +110,7 @@ std::optional<uint64_t> GetEnvironmentNumber(const char* name) {
 }
 
 // Returns the hash of all events.
-uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
+uint64_t RunSeed(uint64_t seed, Coverage& coverage, bool has_cold_class = false) {
   SCOPED_TRACE(fmt::format("ROWAN_SIMULATION_SEED={}", seed));
   RandomSource random(seed);
   RequestRecorder recorder(random.Split());
@@ -118,6 +123,7 @@ uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
        .site_count = random.DrawBoolean() ? 0 : random.DrawInteger(1, 4),
        .configure = [source = random.Split()](NodeConfig& config) mutable { RandomizeTunables(config, source); },
        .prepare_simulator = [&](Simulator& simulator) { recorder.Observe(simulator); }});
+  if (has_cold_class) AddColdStores(cluster, random.DrawInteger(3, 6));
   const size_t volume_count = random.DrawInteger(1, 2);
   ClusterLoad load(cluster, {.seed = ~seed,
                              .volume_count = volume_count,
@@ -125,7 +131,10 @@ uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
                              .has_backups = seed % 3 == 0,
                              .has_quota = seed % 3 == 1});
   FaultInjector faults(cluster, load, recorder, random.Split());
+  TaskGroup class_moves;
+  if (has_cold_class) class_moves.Spawn(ArchiveAndRecallAtRandom(cluster, random.Split()));
   if (cluster.simulator().RunUntilComplete(faults.Run(kFaultDuration), 5min)) {
+    class_moves.Cancel();
     load.Finish();
   } else {
     ADD_FAILURE() << "a repair, a drain or a move does not end: " << cluster.Run(cluster.CheckHealth()).ToString();
@@ -137,7 +146,8 @@ uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
 }
 
 // Runs each seed in a child process, so that a crash also names its seed. Returns the seeds that failed.
-std::set<uint64_t> RunSeedsInChildProcesses(uint64_t first_seed, uint64_t seed_count, Coverage& shared_coverage) {
+std::set<uint64_t> RunSeedsInChildProcesses(uint64_t first_seed, uint64_t seed_count, Coverage& shared_coverage,
+                                            bool has_cold_class) {
   const uint64_t job_count =
       GetEnvironmentNumber("ROWAN_SIMULATION_JOBS").value_or(std::thread::hardware_concurrency());
   std::set<uint64_t> failed_seeds;
@@ -149,7 +159,7 @@ std::set<uint64_t> RunSeedsInChildProcesses(uint64_t first_seed, uint64_t seed_c
       ROWAN_CHECK(child >= 0);
       if (child == 0) {
         alarm(kMaxSeedSeconds);
-        RunSeed(seed, shared_coverage);
+        RunSeed(seed, shared_coverage, has_cold_class);
         std::exit(testing::Test::HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS);
       }
       running_seeds[child] = seed++;
@@ -164,25 +174,33 @@ std::set<uint64_t> RunSeedsInChildProcesses(uint64_t first_seed, uint64_t seed_c
   return failed_seeds;
 }
 
-TEST(RandomFaultTest, KeepsEveryPromise) {
+void RunSeeds(uint64_t default_seed_count, bool has_cold_class) {
   const std::optional<uint64_t> first_seed = GetEnvironmentNumber("ROWAN_SIMULATION_SEED");
   const uint64_t seed_count =
-      GetEnvironmentNumber("ROWAN_SIMULATION_SEED_COUNT").value_or(first_seed ? 1 : kDefaultSeedCount);
+      GetEnvironmentNumber("ROWAN_SIMULATION_SEED_COUNT").value_or(first_seed ? 1 : default_seed_count);
   void* memory = mmap(nullptr, sizeof(Coverage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   ASSERT_NE(memory, MAP_FAILED);
   Coverage& coverage = *new (memory) Coverage();
 
   if (seed_count == 1) {
-    RunSeed(first_seed.value_or(1), coverage);
+    RunSeed(first_seed.value_or(1), coverage, has_cold_class);
   } else {
-    EXPECT_THAT(RunSeedsInChildProcesses(first_seed.value_or(1), seed_count, coverage), testing::IsEmpty())
+    EXPECT_THAT(RunSeedsInChildProcesses(first_seed.value_or(1), seed_count, coverage, has_cold_class),
+                testing::IsEmpty())
         << "repeat one with ROWAN_SIMULATION_SEED=N ROWAN_SIMULATION_LOG=1";
   }
-  for (size_t index = 0; index < kRareMetrics.size() && seed_count >= kDefaultSeedCount; ++index) {
+  for (size_t index = 0; index < kRareMetrics.size() && seed_count >= default_seed_count; ++index) {
+    if ((index < kColdClassMetricCount) != has_cold_class) continue;
     fmt::print("{:6} of {} seeds reached {}\n", coverage[index].load(), seed_count, kRareMetrics[index]);
     EXPECT_GT(coverage[index], 0U) << kRareMetrics[index];
   }
   munmap(memory, sizeof(Coverage));
+}
+
+TEST(RandomFaultTest, KeepsEveryPromise) { RunSeeds(kDefaultSeedCount, /*has_cold_class=*/false); }
+
+TEST(RandomFaultTest, KeepsEveryPromiseWhileDataChangesClass) {
+  RunSeeds(kColdClassSeedCount, /*has_cold_class=*/true);
 }
 
 TEST(RandomFaultTest, RepeatsASeedExactly) {

@@ -127,8 +127,9 @@ Task<Status> SimulatedCluster::StopNode(std::string name) {
   co_return status;
 }
 
-Task<std::string> SimulatedCluster::AddNode(NodeKind kind, uint32_t cell) {
-  const AddNodesRequest request{MakeRequestId(), {MakeNodeInfo(kind, cell)}};
+Task<std::string> SimulatedCluster::AddNode(NodeKind kind, uint32_t cell, std::string storage_class) {
+  AddNodesRequest request{MakeRequestId(), {MakeNodeInfo(kind, cell)}};
+  request.nodes.front().storage_class = std::move(storage_class);
   Result<std::vector<NodeInfo>> added;
   while (IsRetryable(added.code())) added = co_await CallCatalog(request);
   EXPECT_THAT(added, IsOk());

@@ -61,7 +61,7 @@ class SimulatedCluster {
   // The outcome of the node's last start.
   Status GetStartStatus(const std::string& name) { return start_statuses_[name]; }
   // Registers a node with the catalog and starts it. Completes with its name.
-  Task<std::string> AddNode(NodeKind kind, uint32_t cell = 0);
+  Task<std::string> AddNode(NodeKind kind, uint32_t cell = 0, std::string storage_class = {});
   // Starts a node that the catalog has registered.
   void AddNodeHost(const NodeInfo& node);
   // Removes the node from the catalog and stops it.

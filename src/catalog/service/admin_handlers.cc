@@ -33,6 +33,7 @@ auto MakeCommand(const SetRateLimitRequest& request) { return ConvertFields<SetR
 auto MakeCommand(const CreateVolumeRequest& request) { return ConvertFields<CreateVolumeCommand>(request); }
 auto MakeCommand(const CloneVolumeRequest& request) { return ConvertFields<CloneVolumeCommand>(request); }
 auto MakeCommand(const SetRedundancyRequest& request) { return ConvertFields<SetRedundancyCommand>(request); }
+auto MakeCommand(const SetColdPolicyRequest& request) { return ConvertFields<SetColdPolicyCommand>(request); }
 auto MakeCommand(const DeleteVolumeRequest& request) { return ConvertFields<DeleteVolumeCommand>(request); }
 auto MakeCommand(const RestoreVolumeRequest& request) { return ConvertFields<RestoreVolumeCommand>(request); }
 auto MakeCommand(const MoveVolumeRequest& request) { return ConvertFields<MoveVolumeCommand>(request); }
@@ -229,6 +230,16 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleSetRedundancy(const PeerIdentity& 
   co_return co_await HandleVolumeMutation(peer, std::move(request));
 }
 
+Task<Result<VolumeInfo>> AdminHandlers::HandleSetColdPolicy(const PeerIdentity& peer, SetColdPolicyRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckStorageClassesAreSupported());
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Status AdminHandlers::CheckStorageClassesAreSupported() const {
+  ROWAN_RETURN_IF_ERROR(replica_.CheckLeadership());
+  return CheckFeatureVersion(replica_.state().topology.feature_version, kFeatureVersion5, "a storage class");
+}
+
 Status AdminHandlers::CheckRedundancy(Redundancy redundancy) const {
   ROWAN_RETURN_IF_ERROR(replica_.CheckLeadership());
   if (redundancy > Redundancy::kAuto) {
@@ -238,6 +249,9 @@ Status AdminHandlers::CheckRedundancy(Redundancy redundancy) const {
 }
 
 Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request) {
+  if (std::ranges::any_of(request.nodes, [](const NodeInfo& node) { return !node.storage_class.empty(); })) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorageClassesAreSupported());
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await ExecuteMutation(peer, std::move(request)));
   const auto& known_nodes = replica_.state().topology.nodes;
   std::vector<NodeInfo> nodes;
@@ -420,6 +434,7 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandleCreateVolume);
   server.Register(this, &AdminHandlers::HandleNewVolume<CloneVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleSetRedundancy);
+  server.Register(this, &AdminHandlers::HandleSetColdPolicy);
   server.Register(this, &AdminHandlers::HandleRestoreVolume);
   server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
     return CollectClusterStatus(replica_, monitor_, request);

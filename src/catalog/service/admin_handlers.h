@@ -12,6 +12,7 @@
 #include "rpc/schema/maintenance.h"
 #include "rpc/schema/mirrored_settings.h"
 #include "rpc/schema/site_channels.h"
+#include "rpc/schema/storage_class.h"
 #include "rpc/schema/volume_name.h"
 
 namespace rowan {
@@ -51,6 +52,8 @@ class AdminHandlers {
   Task<Result<VolumeInfo>> HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request);
   // Whether `redundancy` may be logged.
   Status CheckRedundancy(Redundancy redundancy) const;
+  Task<Result<VolumeInfo>> HandleSetColdPolicy(const PeerIdentity& peer, SetColdPolicyRequest request);
+  Status CheckStorageClassesAreSupported() const;
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleSetMaintenance(const PeerIdentity& peer, SetMaintenanceRequest request);
   Task<Result<Empty>> HandleSetSiteChannels(const PeerIdentity& peer, SetSiteChannelsRequest request);

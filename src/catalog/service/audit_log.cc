@@ -41,6 +41,12 @@ std::string DescribeRequest(const SetRedundancyRequest& request) {
   return fmt::format("set the redundancy of volume {:?} to {}", request.name, GetRedundancyName(request.redundancy));
 }
 
+std::string DescribeRequest(const SetColdPolicyRequest& request) {
+  return fmt::format("set the cold policy of volume {:?}{}{}", request.name,
+                     request.storage_class ? fmt::format(", with the class {:?}", *request.storage_class) : "",
+                     request.min_age ? fmt::format(", after {} s", *request.min_age / 1s) : "");
+}
+
 std::string DescribeRequest(const MoveVolumeRequest& request) {
   return fmt::format("move volume {:?} to shard-{}", request.name, request.target);
 }

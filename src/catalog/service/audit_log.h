@@ -8,6 +8,7 @@
 #include "rpc/schema/maintenance.h"
 #include "rpc/schema/release_admin.h"
 #include "rpc/schema/site_channels.h"
+#include "rpc/schema/storage_class.h"
 
 namespace rowan {
 
@@ -20,6 +21,7 @@ std::string DescribeRequest(const CreateVolumeRequest& request);
 std::string DescribeRequest(const CloneVolumeRequest& request);
 std::string DescribeRequest(const DeleteVolumeRequest& request);
 std::string DescribeRequest(const SetRedundancyRequest& request);
+std::string DescribeRequest(const SetColdPolicyRequest& request);
 std::string DescribeRequest(const MoveVolumeRequest& request);
 std::string DescribeRequest(const RestoreVolumeRequest& request);
 std::string DescribeRequest(const SetGrantRequest& request);

@@ -5,6 +5,7 @@
 #include "catalog/service/upgrade.h"
 #include "catalog/topology/topology_controller.h"
 #include "catalog/volumes/shard_controller.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/move_space.h"
 #include "rpc/schema/store_fills.h"
 
@@ -68,17 +69,21 @@ Task<Result<StoreFills>> CatalogService::State::HandleGetStoreFills(const PeerId
   StoreFills fills;
   for (const auto& [id, node] : replica.state().topology.nodes) {
     const NodeReport* report = monitor.FindRecentReport(id);
-    if (node.kind == NodeKind::kStore && node.state == NodeState::kActive && report != nullptr &&
+    if (report != nullptr) fills.host_request_rate += report->host_request_rate;
+    if (IsStoreOfClass(node, {}) && node.state == NodeState::kActive && report != nullptr &&
         report->nominal_capacity_bytes != 0) {
       fills.stores.push_back(
           {id, report->used_bytes, report->nominal_capacity_bytes, report->capacity_bytes, report->is_disk_unwritable});
     }
   }
   std::set<GroupId> shards;
+  std::set<GroupId> archiving_shards;
   for (const auto& [id, volume] : replica.state().volumes) {
     shards.insert(volume.info.group);
+    if (volume.info.cold_policy) archiving_shards.insert(volume.info.group);
   }
   fills.shard_count = shards.size();
+  fills.archiving_shard_count = archiving_shards.size();
   co_return fills;
 }
 

@@ -93,6 +93,15 @@ struct SetRedundancyCommand {
   Redundancy redundancy = Redundancy::kCopies;
 };
 
+// Feature version 5.
+struct SetColdPolicyCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string name;
+  std::optional<std::string> storage_class;
+  std::optional<Duration> min_age;
+};
+
 struct DeleteVolumeCommand {
   using Format = LogEntryFormat;
   RequestId request_id;
@@ -283,7 +292,7 @@ using CatalogCommand =
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
                  FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
                  ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand,
-                 SetSiteChannelsCommand>;
+                 SetSiteChannelsCommand, SetColdPolicyCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -336,6 +345,7 @@ Status ApplyCommand(ApplyContext& context, const SetRateLimitCommand& command);
 Status ApplyCommand(ApplyContext& context, const CreateVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const CloneVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const SetRedundancyCommand& command);
+Status ApplyCommand(ApplyContext& context, const SetColdPolicyCommand& command);
 Status ApplyCommand(ApplyContext& context, const DeleteVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const RestoreVolumeCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& command);

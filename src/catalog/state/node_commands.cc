@@ -5,6 +5,7 @@
 #include "catalog/topology/cluster_layout.h"
 #include "catalog/topology/placement.h"
 #include "cluster/topology_change.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -70,12 +71,18 @@ void RemoveMember(std::vector<GroupInfo>& groups, NodeId leaving_node) {
   }
 }
 
-Status CheckRemainingFailureDomains(const Topology& topology, const NodeInfo& leaving) {
+Status CheckRemainingFailureDomains(const Topology& topology, const NodeInfo& leaving, NodeState state) {
   if (leaving.kind != NodeKind::kMeta && leaving.kind != NodeKind::kStore) return {};
+  // Any other class than the default one may end. A drain loses nothing, and the leader checks that it can finish.
+  if (!leaving.storage_class.empty() &&
+      (state == NodeState::kDraining || !CountPlacementGroups(topology).contains(leaving.id))) {
+    return {};
+  }
   const bool is_meta = leaving.kind == NodeKind::kMeta;
   std::vector<NodeInfo> remaining;
   for (const auto& [id, node] : topology.nodes) {
-    if (id != leaving.id && node.state == NodeState::kActive && (!is_meta || node.cell == leaving.cell)) {
+    if (id != leaving.id && node.state == NodeState::kActive &&
+        (is_meta ? node.cell == leaving.cell : node.storage_class == leaving.storage_class)) {
       remaining.push_back(node);
     }
   }
@@ -84,7 +91,11 @@ Status CheckRemainingFailureDomains(const Topology& topology, const NodeInfo& le
   if (count >= required_count) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "without {}, the {} would span {} failure domains instead of {}; add its replacement first",
-                   leaving.name, is_meta ? "meta servers of its cell" : "stores", count, required_count);
+                   leaving.name,
+                   is_meta                         ? "meta servers of its cell"
+                   : leaving.storage_class.empty() ? "stores"
+                                                   : "stores of its class",
+                   count, required_count);
 }
 
 // A group changes only while its other two members run, and a removed store never returns.
@@ -146,7 +157,7 @@ Result<TopologyChange> PlanNodeStateChange(const Topology& topology, const std::
   const NodeInfo* node = FindNodeByName(topology, name);
   if (node == nullptr) return MakeError(ErrorCode::kNotFound, "there is no node named {:?}", name);
   if (auto change = PlanUnstartedCellRemoval(topology, *node); change && state == NodeState::kRemoved) return *change;
-  ROWAN_RETURN_IF_ERROR(CheckRemainingFailureDomains(topology, *node));
+  ROWAN_RETURN_IF_ERROR(CheckRemainingFailureDomains(topology, *node, state));
   if (const uint32_t count = CountPlacementGroups(topology)[node->id];
       count > 0 && node->is_live && state == NodeState::kRemoved) {
     return MakeError(ErrorCode::kBusy, "store {} still holds {} placement groups; drain it first", name, count);
@@ -176,6 +187,10 @@ Status ApplyCommand(ApplyContext& context, const AddNodesCommand& command) {
   TopologyChange change{.nodes = command.nodes};
   NodeId last_id = topology.nodes.rbegin()->first;
   for (NodeInfo& node : change.nodes) {
+    if (IsBucketClass(topology, node.storage_class)) {
+      return MakeError(ErrorCode::kInvalidArgument, "class {:?} is a bucket, so it cannot have the store {}",
+                       node.storage_class, node.name);
+    }
     node.id = ++last_id;
     node.state = NodeState::kActive;
     node.is_live = false;

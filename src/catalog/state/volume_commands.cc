@@ -3,6 +3,9 @@
 
 #include "catalog/state/catalog_commands.h"
 #include "catalog/state/names.h"
+#include "catalog/topology/class_projection.h"
+#include "payload/storage_classes.h"
+#include "rpc/schema/storage_class.h"
 
 namespace rowan {
 namespace {
@@ -183,6 +186,37 @@ Status ApplyCommand(ApplyContext& context, const SetRedundancyCommand& command) 
   context.state.volumes.at(volume.id).info.redundancy = command.redundancy;
   context.outcome.volume = volume.id;
   // As after a move, every node must look the volume up again.
+  context.topology_change = {.moved_volumes = {volume.id}};
+  return {};
+}
+
+static Status CheckColdClass(const Topology& topology, const std::string& storage_class) {
+  if (storage_class.empty() || IsBucketClass(topology, storage_class)) return {};
+  const size_t domain_count = CountActiveFailureDomains(topology, storage_class);
+  if (domain_count == 0) {
+    return MakeError(ErrorCode::kNotFound, "there is no storage class named {:?}; `rowan status` lists them",
+                     storage_class);
+  }
+  if (domain_count >= kCopyCount) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "class {:?} needs stores in at least {} failure domains, not {}",
+                   storage_class, kCopyCount, domain_count);
+}
+
+Status ApplyCommand(ApplyContext& context, const SetColdPolicyCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(context.state, command.name));
+  ColdPolicy policy = volume.cold_policy.value_or(ColdPolicy{.min_age = kDefaultColdAge, .time = context.entry.time});
+  policy.storage_class = command.storage_class.value_or(policy.storage_class);
+  policy.min_age = command.min_age.value_or(policy.min_age);
+  policy.revision = context.index;
+  if (policy.storage_class.empty() && command.min_age) {
+    return MakeError(ErrorCode::kInvalidArgument, "--cold-after needs a --cold-class for volume {:?}", command.name);
+  }
+  if (policy.min_age < Duration::zero()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the cold age of {} s is negative", policy.min_age / 1s);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckColdClass(context.state.topology, policy.storage_class));
+  context.state.volumes.at(volume.id).info.cold_policy = std::move(policy);
+  context.outcome.volume = volume.id;
   context.topology_change = {.moved_volumes = {volume.id}};
   return {};
 }

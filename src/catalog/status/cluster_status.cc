@@ -5,12 +5,13 @@
 #include "catalog/state/catalog_commands.h"
 #include "catalog/status/diagnosis.h"
 #include "catalog/status/volume_diagnosis.h"
+#include "catalog/topology/class_projection.h"
 #include "catalog/topology/fence_inheritance.h"
 #include "catalog/topology/node_dependencies.h"
 #include "catalog/topology/placement.h"
 #include "catalog/topology/planned_stops.h"
 #include "cluster/topology_change.h"
-#include "payload/placement.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -54,9 +55,33 @@ void AddNodes(const Topology& topology, const NodeMonitor& monitor, const Observ
       continue;
     }
     entry.report = *report;
-    if (node.kind != NodeKind::kStore) continue;
-    status.capacity_bytes += report->capacity_bytes;
-    status.used_bytes += report->used_bytes;
+  }
+}
+
+void AddStorageClasses(const Topology& topology, const NodeMonitor& monitor, const Observations& observations,
+                       ClusterStatus& status) {
+  for (const std::string& name : ListStoreClasses(topology)) {
+    StorageClassStatus& entry = status.storage_classes.emplace_back(name);
+    const auto is_open = [&](const PlacementGroup& group) { return group.storage_class == name && !group.is_closed; };
+    if (std::ranges::any_of(topology.placement_groups, is_open)) {
+      entry.data_fragment_count = GetCurrentDataFragmentCount(topology, name);
+      entry.available_bytes = monitor.MeasureClassSpace(name).available_bytes;
+    }
+    for (const auto& [id, node] : topology.nodes) {
+      if (!IsStoreOfClass(node, name) || node.state == NodeState::kRemoved) continue;
+      ++entry.store_count;
+      if (const NodeReport* report = observations.FindReport(id)) {
+        entry.capacity_bytes += report->capacity_bytes;
+        entry.used_bytes += report->used_bytes;
+      }
+    }
+  }
+  status.capacity_bytes = status.storage_classes.front().capacity_bytes;
+  status.used_bytes = status.storage_classes.front().used_bytes;
+  for (const PlacementGroup& group : topology.placement_groups) {
+    if (group.is_bucket && !group.is_closed) {
+      status.storage_classes.push_back({group.storage_class, /*is_bucket=*/true});
+    }
   }
 }
 
@@ -94,7 +119,7 @@ void AddMaintenance(const CatalogReplica& replica, const NodeMonitor& monitor, C
 
 void CountPlacementGroupStates(const Topology& topology, const Observations& observations, ClusterStatus& status) {
   for (const PlacementGroup& group : topology.placement_groups) {
-    if (group.is_closed && group.stores.empty()) {
+    if (group.stores.empty()) {
       continue;
     }
     ++status.placement_group_count;
@@ -135,6 +160,7 @@ ClusterStatus SummarizeObservations(const CatalogReplica& replica, NodeMonitor& 
   const Topology& topology = replica.state().topology;
   ClusterStatus status{.topology_version = topology.version, .available_bytes = monitor.UpdateAvailableBytes()};
   AddNodes(topology, monitor, observations, status);
+  AddStorageClasses(topology, monitor, observations, status);
   AddGroups(replica, observations, status);
   AddMaintenance(replica, monitor, status);
   CountPlacementGroupStates(topology, observations, status);
@@ -161,15 +187,16 @@ Task<> WaitForStoreReports(CatalogReplica& replica, const NodeMonitor& monitor) 
 // The factor by which the stored bytes can grow because too few failure domains remain for the layout without `store`.
 // The reports do not tell coded objects from copies, so all count as coded if any volume is.
 double EstimateRecodingGrowth(const CatalogState& state, NodeId store) {
+  const Topology topology = ProjectStorageClass(state.topology, state.topology.nodes.at(store).storage_class);
   std::set<std::string_view> domains;
-  for (const auto& [id, node] : state.topology.nodes) {
-    if (id != store && node.kind == NodeKind::kStore && node.state == NodeState::kActive) {
+  for (const auto& [id, node] : topology.nodes) {
+    if (id != store && node.state == NodeState::kActive) {
       domains.insert(node.failure_domain);
     }
   }
   const auto is_coded = [](const auto& entry) { return entry.second.info.redundancy == Redundancy::kAuto; };
   if (std::ranges::none_of(state.volumes, is_coded)) return 1;
-  size_t new_count = GetCurrentDataFragmentCount(state.topology);
+  size_t new_count = GetCurrentDataFragmentCount(topology);
   if (new_count + kParityFragmentCount > domains.size()) {
     // The new layout leaves one domain spare.
     const size_t unused_count = kParityFragmentCount + 1;
@@ -177,12 +204,38 @@ double EstimateRecodingGrowth(const CatalogState& state, NodeId store) {
   }
   // The groups that an earlier drain has closed may not be empty yet.
   size_t present_count = new_count;
-  for (const PlacementGroup& group : state.topology.placement_groups) {
+  for (const PlacementGroup& group : topology.placement_groups) {
     if (group.stores.size() > (group.is_closed ? 0 : domains.size())) {
       present_count = std::max<size_t>(present_count, group.data_fragment_count);
     }
   }
   return ComputeRecodingGrowth(present_count, new_count);
+}
+
+// A class that would keep fewer than kCopyCount failure domains ends, so it must be unused.
+Status CheckClassSurvivesOrIsUnused(const CatalogState& state, const Observations& observations,
+                                    const NodeInfo& store) {
+  const std::string& storage_class = store.storage_class;
+  if (storage_class.empty() || store.state != NodeState::kActive) return {};
+  Topology topology = ProjectStorageClass(state.topology, storage_class);
+  topology.nodes.at(store.id).state = NodeState::kDraining;
+  if (CountActiveFailureDomains(topology, {}) >= kCopyCount) return {};
+  const auto refuse = [&](std::string reason) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "without {}, class {} would have fewer than {} failure domains, and {}; add a replacement first, "
+                     "or run `rowan volume set --cold-class none`, `rowan volume recall` and `rowan gc`",
+                     store.name, storage_class, kCopyCount, reason);
+  };
+  for (const auto& [name, id] : state.volume_names) {
+    const std::optional<ColdPolicy>& policy = state.volumes.at(id).info.cold_policy;
+    if (policy && policy->storage_class == storage_class) return refuse(fmt::format("volume {:?} uses it", name));
+  }
+  for (const auto& [id, group_count] : CountPlacementGroups(topology)) {
+    const NodeReport* report = observations.FindReport(id);
+    if (report != nullptr && report->used_bytes == 0 && report->capacity_bytes > 0) continue;
+    return refuse(fmt::format("{} may have data", topology.nodes.at(id).name));
+  }
+  return {};
 }
 
 }  // namespace
@@ -201,6 +254,7 @@ Task<Status> CheckNodeMayLeave(CatalogReplica& replica, NodeMonitor& monitor, st
   const Topology& topology = replica.state().topology;
   ROWAN_CO_RETURN_IF_ERROR(PlanNodeStateChange(topology, name, state));
   const NodeId id = FindNodeByName(topology, name)->id;
+  ROWAN_CO_RETURN_IF_ERROR(CheckClassSurvivesOrIsUnused(replica.state(), observations, topology.nodes.at(id)));
   const ClusterStatus status = SummarizeObservations(replica, monitor, observations);
   const NodeDependencies dependencies(status, observations.ListDownNodes(topology));
   if (state == NodeState::kRemoved) {

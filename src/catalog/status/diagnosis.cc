@@ -7,12 +7,14 @@
 
 #include "base/quantities.h"
 #include "catalog/state/catalog_commands.h"
+#include "catalog/topology/class_projection.h"
 #include "catalog/topology/cluster_layout.h"
 #include "catalog/topology/node_dependencies.h"
 #include "catalog/topology/node_monitor.h"
 #include "catalog/topology/placement.h"
 #include "cluster/site_channels.h"
 #include "cluster/slow_nodes.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -47,6 +49,7 @@ class Diagnosis {
     for (const GroupOverview& group : status_.groups) CheckGroup(group);
     CheckCells();
     CheckPlacementGroups();
+    CheckStorageClasses();
     CheckLinks(&NodeCheck::unreachable_nodes, "cannot reach");
     CheckLinks(&NodeCheck::lossy_nodes, "lost packets to");
     CheckRoundTripTimes();
@@ -303,6 +306,7 @@ class Diagnosis {
                                             std::ranges::any_of(group.previous_stores, is_dead));
       critical_count += down_count == 2;
       unreadable_count += down_count > 2;
+      if (!group.storage_class.empty()) continue;
       is_any_writable |= !group.is_closed && std::ranges::count_if(group.stores, is_unwritable) <= 1;
       is_any_overwritable |= !group.is_closed && std::ranges::count_if(group.stores, refuses_all_writes) <= 1;
     }
@@ -325,10 +329,15 @@ class Diagnosis {
                  "unreadable; start those stores",
                  critical_count, group_count);
     }
-    if (const size_t count = CountDownFailureDomains(observed_topology_); count > kMaxRepairedDomainCount) {
-      AddProblem(kDegraded, "{} failure domains are down, so no store is replaced automatically; start the stores",
-                 count);
-    } else if (degraded_count > 0) {
+    bool is_repair_stopped = false;
+    for (const std::string& storage_class : ListStoreClasses(observed_topology_)) {
+      const size_t count = CountDownFailureDomains(ProjectStorageClass(observed_topology_, storage_class));
+      if (count <= kMaxRepairedDomainCount) continue;
+      is_repair_stopped = true;
+      AddProblem(kDegraded, "{} failure domains{} are down, so no store is replaced automatically; start the stores",
+                 count, storage_class.empty() ? "" : " of class " + storage_class);
+    }
+    if (!is_repair_stopped && degraded_count > 0) {
       AddProblem(kDegraded,
                  "{} placement groups have a dead store; they are repaired if a spare failure domain has space",
                  degraded_count);
@@ -336,6 +345,15 @@ class Diagnosis {
     if (status_.changing_placement_group_count > 0) {
       AddProblem(kNotice, "the stores are copying {} of {} placement groups, to repair or rebalance them",
                  status_.changing_placement_group_count, group_count);
+    }
+  }
+
+  void CheckStorageClasses() {
+    for (const std::string& name : ListStoreClasses(state_.topology)) {
+      const size_t count = CountActiveFailureDomains(state_.topology, name);
+      if (count >= kCopyCount) continue;
+      AddProblem(kNotice, "class {} has stores in {} failure domains, and takes no data until it has {}; add stores",
+                 name, count, kCopyCount);
     }
   }
 

@@ -5,6 +5,7 @@
 #include "base/quantities.h"
 #include "catalog/state/catalog_commands.h"
 #include "rpc/schema/shard.h"
+#include "rpc/schema/storage_class.h"
 
 namespace rowan {
 namespace {
@@ -66,6 +67,7 @@ class ShardCheck {
                           std::back_inserter(problems_));
       }
     }
+    co_await CheckClassMoves(volumes);
     std::erase_if(volumes, [](const CheckedVolume& volume) { return volume.channels.empty(); });
     co_await CheckUnfinishedFiles(std::move(volumes));
   }
@@ -76,6 +78,21 @@ class ShardCheck {
     const Duration timeout = deadline_ - replica_.runtime().Now();
     if (timeout <= Duration::zero()) co_return MakeError(ErrorCode::kUnavailable, "shard {} is too slow", shard_);
     co_return co_await replica_.context().cluster.GetGroupClient(shard_).Call(request, timeout);
+  }
+
+  Task<> CheckClassMoves(const std::deque<CheckedVolume>& volumes) {
+    if (std::ranges::none_of(volumes,
+                             [](const CheckedVolume& volume) { return volume.info.cold_policy.has_value(); })) {
+      co_return;
+    }
+    const Result<std::map<VolumeId, Status>> errors = co_await CallShard(ListClassMoveErrorsRequest{shard_});
+    if (!errors.ok()) co_return;
+    for (const CheckedVolume& volume : volumes) {
+      if (const auto error = errors->find(volume.info.id); error != errors->end()) {
+        problems_.push_back(MakeNotice(kOther, "data of volume {} cannot move {}; it stays where it is, and is retried",
+                                       volume.info.name, error->second));
+      }
+    }
   }
 
   // Sends one batch at a time. A volume with further pages returns to the end of `volumes`.

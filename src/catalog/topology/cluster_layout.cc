@@ -6,6 +6,7 @@
 
 #include "catalog/state/names.h"
 #include "catalog/topology/placement.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -30,7 +31,12 @@ Status ValidateNode(const NodeInfo& node) {
     return MakeError(ErrorCode::kInvalidArgument, "node {} needs a failure domain of 1 to {} bytes, not {}", node.name,
                      kMaxFailureDomainBytes, node.failure_domain.size());
   }
-  return {};
+  if (node.storage_class.empty()) return {};
+  if (node.kind != NodeKind::kStore || node.storage_class == kDefaultClassName || node.storage_class == kNoClassName) {
+    return MakeError(ErrorCode::kInvalidArgument, "node {} cannot have the storage class {:?}", node.name,
+                     node.storage_class);
+  }
+  return ValidateName("storage class", node.storage_class);
 }
 
 }  // namespace
@@ -71,6 +77,12 @@ Status ValidateNewCell(uint32_t cell, const std::vector<NodeInfo>& meta_servers)
 
 Status ValidateInitialNodes(const std::vector<NodeInfo>& nodes) {
   ROWAN_RETURN_IF_ERROR(ValidateNodes(nodes));
+  for (const NodeInfo& node : nodes) {
+    if (node.storage_class.empty()) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a new cluster has only the default storage class; add {} of class {:?} with `rowan node add`",
+                     node.name, node.storage_class);
+  }
   const auto cells = GroupMetaServersByCell(nodes);
   if (cells.empty()) return MakeError(ErrorCode::kInvalidArgument, "a cluster needs 3 or 5 meta servers, not 0");
   for (const auto& [cell, meta_servers] : cells) ROWAN_RETURN_IF_ERROR(ValidateNewCell(cell, meta_servers));

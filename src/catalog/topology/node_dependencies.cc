@@ -5,6 +5,7 @@
 #include "base/quantities.h"
 #include "catalog/topology/node_monitor.h"
 #include "catalog/topology/placement.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -65,11 +66,12 @@ size_t NodeDependencies::CountDependentGroups(NodeId node) const {
 
 namespace {
 
-// Of the active stores that are running; 0 if there is none.
-uint64_t FindMinUsedBytes(const ClusterStatus& status, const std::set<NodeId>& down_nodes) {
+// Of the active stores of `storage_class` that are running; 0 if there is none.
+uint64_t FindMinUsedBytes(const ClusterStatus& status, const std::set<NodeId>& down_nodes,
+                          std::string_view storage_class) {
   std::optional<uint64_t> min_bytes;
   for (const NodeStatus& store : status.nodes) {
-    if (store.info.kind != NodeKind::kStore || store.info.state != NodeState::kActive) continue;
+    if (!IsStoreOfClass(store.info, storage_class) || store.info.state != NodeState::kActive) continue;
     if (down_nodes.contains(store.info.id)) continue;
     min_bytes = std::min(min_bytes.value_or(UINT64_MAX), store.report.used_bytes);
   }
@@ -92,10 +94,12 @@ Status NodeDependencies::CheckDrain(NodeId node, double growth_factor) const {
   uint64_t moved_bytes = 0;
   uint64_t room_bytes = 0;
   for (const NodeStatus& store : status_.nodes) {
-    if (store.info.kind != NodeKind::kStore) continue;
+    if (!IsStoreOfClass(store.info, leaving->info.storage_class)) continue;
     uint64_t used_bytes = store.report.used_bytes;
     // Its last report may be old or missing. Without a spare failure domain, all have about the same bytes.
-    if (is_down && store.info.id == node) used_bytes = std::max(used_bytes, FindMinUsedBytes(status_, down_nodes_));
+    if (is_down && store.info.id == node) {
+      used_bytes = std::max(used_bytes, FindMinUsedBytes(status_, down_nodes_, store.info.storage_class));
+    }
     moved_bytes += static_cast<uint64_t>((growth_factor - 1) * static_cast<double>(used_bytes));
     if (store.info.id == node || store.info.state == NodeState::kDraining) {
       moved_bytes += used_bytes;

@@ -5,6 +5,7 @@
 #include "catalog/topology/placement.h"
 #include "catalog/topology/planned_stops.h"
 #include "payload/placement.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -121,12 +122,12 @@ Task<> NodeMonitor::WaitForTopologyPropagation() {
   }
 }
 
-uint64_t NodeMonitor::UpdateAvailableBytes() {
+NodeMonitor::ClassSpace NodeMonitor::MeasureClassSpace(std::string_view storage_class) const {
   std::map<std::string, uint64_t> free_bytes_by_domain;
   std::map<std::string, uint64_t> capacity_bytes_by_domain;
   bool is_complete = true;
   for (const auto& [id, node] : replica_.state().topology.nodes) {
-    if (node.kind != NodeKind::kStore || node.state != NodeState::kActive) continue;
+    if (!IsStoreOfClass(node, storage_class) || node.state != NodeState::kActive) continue;
     is_complete &= !node.is_live || FindHeartbeat(id) != nullptr;
     if (const NodeHeartbeat* heartbeat = FindRecentHeartbeat(id)) {
       const NodeReport& report = heartbeat->report;
@@ -135,12 +136,16 @@ uint64_t NodeMonitor::UpdateAvailableBytes() {
           report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
     }
   }
-  const auto data_fragment_count = GetCurrentDataFragmentCount(replica_.state().topology);
-  const uint64_t available_bytes = ComputeAvailableBytes(free_bytes_by_domain, data_fragment_count);
+  const auto data_fragment_count = GetCurrentDataFragmentCount(replica_.state().topology, storage_class);
+  return {ComputeAvailableBytes(free_bytes_by_domain, data_fragment_count),
+          ComputeAvailableBytes(capacity_bytes_by_domain, data_fragment_count), is_complete};
+}
+
+uint64_t NodeMonitor::UpdateAvailableBytes() {
+  const auto [available_bytes, capacity_bytes, is_complete] = MeasureClassSpace({});
   if (is_complete) {
     available_bytes_ = available_bytes;
-    // It is 0 while the stores of a starting cluster open their logs.
-    const uint64_t capacity_bytes = ComputeAvailableBytes(capacity_bytes_by_domain, data_fragment_count);
+    // The capacity is 0 while the stores of a starting cluster open their logs.
     are_stores_nearly_full_ =
         capacity_bytes > 0 &&
         available_bytes < std::max(kMinAvailableBytes, capacity_bytes / 100 * kMinAvailablePercent);

@@ -43,8 +43,16 @@ class NodeMonitor {
   // Completes when every live node has acknowledged the current topology, or after 2 s.
   Task<> WaitForTopologyPropagation();
 
-  // Logical bytes. It takes time proportional to the node count, so heartbeats return the last
-  // result that included every live store.
+  // In logical bytes.
+  struct ClassSpace {
+    uint64_t available_bytes = 0;
+    uint64_t capacity_bytes = 0;
+    bool is_complete = false;  // Every live store has reported.
+  };
+
+  ClassSpace MeasureClassSpace(std::string_view storage_class) const;
+  // Of the default class. It takes time proportional to the node count, so heartbeats return the last result that
+  // included every live store.
   uint64_t UpdateAvailableBytes();
 
  private:

@@ -229,7 +229,8 @@ class ChangePlanner {
     bool is_closing = false;
     for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
       is_closing |= group->is_closed && !group->stores.empty();
-      if (!group->is_coded() || group->is_closed || group->stores.size() < domain_count || !CanChange(id)) continue;
+      if (!group->is_coded() && !(limits_.may_close_all_groups && domain_count < kCopyCount)) continue;
+      if (group->is_closed || group->stores.size() < domain_count || !CanChange(id)) continue;
       if (group->stores.size() == domain_count && !HasRoomForNarrowerLayout(group->data_fragment_count)) continue;
       PlacementGroup& closed = changes_[id] = *group;
       is_closing = closed.is_closed = true;

@@ -67,6 +67,8 @@ struct PlacementLimits {
   uint32_t max_repairs_per_store = 0;
   uint32_t max_balancing_moves_per_store = 0;
   uint32_t groups_per_layout = 0;  // 0 scales it to the store count.
+  // Whether groups of copies are closed too, once fewer failure domains remain than they need. That ends a class.
+  bool may_close_all_groups = false;
 };
 
 // Requires stores in at least 3 failure domains among `nodes`. If they are equally large, the result is balanced.

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "catalog/topology/class_projection.h"
 #include "catalog/topology/cluster_layout.h"
 #include "catalog/topology/fence_inheritance.h"
 #include "catalog/topology/placement.h"
 #include "catalog/topology/planned_stops.h"
 #include "catalog/topology/replacement_history.h"
 #include "cluster/topology_change.h"
+#include "payload/storage_classes.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -82,9 +84,8 @@ bool IsPlacementSettled(const Topology& topology) {
   });
 }
 
-StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor, Duration time_since_outage,
-                                Duration time_since_join) {
-  const Topology& topology = replica.state().topology;
+StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor, const Topology& topology,
+                                Duration time_since_outage, Duration time_since_join) {
   StoreObservations observations{.are_stores_stable = time_since_join >= replica.options().liveness_timeout};
   uint64_t used_bytes = 0;
   uint64_t active_capacity_bytes = 0;
@@ -130,6 +131,41 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
           static_cast<double>(active_capacity_bytes) * kFullStorePercent / 100;
   return observations;
 }
+
+// Plans the placement groups of one storage class.
+class ClassPlanner {
+ public:
+  // Adds to `changes`, which has those of the classes before `storage_class`.
+  void PlanChanges(const CatalogReplica& replica, const NodeMonitor& monitor, const std::string& storage_class,
+                   TimePoint now, PlacementChanges& changes) {
+    const Topology& topology = replica.state().topology;
+    if (projection_.version != topology.version) projection_ = ProjectStorageClass(topology, storage_class);
+    const Duration time_since_outage = outages_.UpdateTimeSinceOutage(projection_, now);
+    const Duration time_since_join = joins_.UpdateTimeSinceJoin(projection_, now);
+    auto input =
+        std::pair(topology.version, ObserveStores(replica, monitor, projection_, time_since_outage, time_since_join));
+    input.second.reversible_replacements = replacements_.Update(projection_, monitor);
+    // Two classes would give their new groups the same ids.
+    const bool has_new_groups = !changes.empty() && changes.rbegin()->first.value() > topology.placement_groups.size();
+    if (input == settled_input_ || has_new_groups) return;
+    const CatalogOptions& options = replica.options();
+    PlacementChanges planned =
+        PlanPlacementChanges(projection_, input.second,
+                             {options.max_repairs_per_store, options.max_balancing_moves_per_store,
+                              options.placement_group_count, /*may_close_all_groups=*/!storage_class.empty()});
+    if (planned.empty()) settled_input_ = std::move(input);
+    for (auto& [id, group] : planned) group.storage_class = storage_class;
+    changes.merge(planned);
+  }
+
+ private:
+  Topology projection_;
+  // The last input for which planning found nothing to do; an idle cluster does not plan again.
+  std::pair<LogIndex, StoreObservations> settled_input_;
+  OutageTracker outages_;
+  JoinTracker joins_;
+  ReplacementHistory replacements_;
+};
 
 // A crash after the restart is no planned stop.
 Task<> ForgetEndedStops(CatalogReplica& replica, const NodeMonitor& monitor) {
@@ -183,12 +219,7 @@ Task<> RunCatalogAnnouncer(CatalogReplica& replica) {
 
 Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
   Runtime& runtime = replica.runtime();
-  const CatalogOptions& options = replica.options();
-  // The last input for which planning found nothing to do; an idle cluster does not plan again.
-  std::pair<LogIndex, StoreObservations> settled_input;
-  OutageTracker outages;
-  JoinTracker joins;
-  ReplacementHistory replacements;
+  std::map<std::string, ClassPlanner> planners;
   while (true) {
     co_await ForgetEndedStops(replica, monitor);
     monitor.UpdateAvailableBytes();
@@ -197,15 +228,8 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
         co_await CopyFences(replica, monitor, FindStartedGroups(replica.state().topology, monitor));
     const Topology& topology = replica.state().topology;
     TopologyChange change{.nodes = FindLivenessChanges(replica, monitor), .groups = std::move(started_groups)};
-    const Duration time_since_outage = outages.UpdateTimeSinceOutage(topology, runtime.Now());
-    const Duration time_since_join = joins.UpdateTimeSinceJoin(topology, runtime.Now());
-    auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage, time_since_join));
-    input.second.reversible_replacements = replacements.Update(topology, monitor);
-    if (input != settled_input) {
-      change.placement_groups = PlanPlacementChanges(
-          topology, input.second,
-          {options.max_repairs_per_store, options.max_balancing_moves_per_store, options.placement_group_count});
-      if (change.placement_groups.empty()) settled_input = std::move(input);
+    for (const std::string& storage_class : ListStoreClasses(topology)) {
+      planners[storage_class].PlanChanges(replica, monitor, storage_class, runtime.Now(), change.placement_groups);
     }
 
     const TimePoint next_pass_time = runtime.Now() + CatalogOptions::kTopologyChangeInterval;

@@ -80,7 +80,7 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes, const Settin
   std::vector<NodeInfo> infos;
   for (PlannedNode& node : nodes) {
     node.info.id = NodeId(infos.size() + 1);
-    infos.push_back(node.info);
+    infos.push_back(MakeNodeInfo(node));
   }
   ROWAN_RETURN_IF_ERROR(ValidateInitialNodes(infos));
   for (const std::string& entry :

@@ -111,7 +111,10 @@ Status RegisterNodes(AdminClient& admin, const ClusterDirectory& directory, std:
     if (const std::string path = directory.GetNodePath(node.info.name); access(path.c_str(), F_OK) == 0) {
       return MakeError(ErrorCode::kAlreadyExists, "cannot add node {:?}: {:?} exists", node.info.name, path);
     }
-    request.nodes.push_back(node.info);
+    // A catalog of an earlier release would drop the class.
+    if (!request.nodes.emplace_back(MakeNodeInfo(node)).storage_class.empty()) {
+      ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin.topology().feature_version, kFeatureVersion5, kStoreClassKey));
+    }
   }
   ROWAN_ASSIGN_OR_RETURN(const std::vector<NodeInfo> added_nodes, admin.CallCatalog(request));
   ROWAN_RETURN_IF_ERROR(admin.RefreshTopology());

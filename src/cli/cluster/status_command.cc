@@ -7,6 +7,7 @@
 #include "cli/common/output.h"
 #include "cli/volumes/volume_space.h"
 #include "monitor/status_json.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/host_clocks.h"
 
@@ -60,6 +61,20 @@ std::string FormatHostsWithoutClock(const std::set<std::string>& host_names) {
       host_names.size(), *host_names.begin());
 }
 
+// Empty if there is only the default class.
+std::string FormatStorageClasses(const ClusterStatus& status) {
+  if (status.storage_classes.size() <= 1) return "";
+  Table table{{"CLASS", "STORES", "LAYOUT", "USED", "ROOM"}};
+  for (const StorageClassStatus& entry : status.storage_classes) {
+    table.push_back({std::string(GetClassDisplayName(entry.name)), "", GetLayoutName(entry), "", ""});
+    if (entry.is_bucket) continue;
+    table.back()[1] = std::to_string(entry.store_count);
+    table.back()[3] = fmt::format("{} of {}", FormatSize(entry.used_bytes), FormatSize(entry.capacity_bytes));
+    table.back()[4] = FormatSize(entry.available_bytes);
+  }
+  return FormatTable(table) + "\n\n";
+}
+
 // The channel names and patterns of the limited sites, by the site's name.
 using SiteLimits = std::map<std::string, std::vector<std::string>>;
 
@@ -82,11 +97,16 @@ std::string FormatSiteLimits(const SiteLimits& limits) {
 std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version, const SiteLimits& site_limits,
                          const std::set<std::string>& hosts_without_clock) {
   Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "VERSION", "USED"}};
+  const bool has_classes = status.storage_classes.size() > 1;
+  if (has_classes) nodes.front().emplace_back("CLASS");
   for (const NodeStatus& node : status.nodes) {
     const NodeReport& report = node.report;
     const std::string usage = fmt::format("{} of {}", FormatSize(report.used_bytes), FormatSize(report.capacity_bytes));
     nodes.push_back({node.info.name, std::string(GetStateName(node)), node.info.address, node.info.failure_domain,
                      node.has_reported ? report.software_version : "unknown", report.capacity_bytes > 0 ? usage : ""});
+    if (has_classes) {
+      nodes.back().emplace_back(node.info.kind == NodeKind::kStore ? GetClassDisplayName(node.info.storage_class) : "");
+    }
   }
   Table groups{{"GROUP", "LEADER", "VOTERS", "VOLUMES"}};
   for (const GroupOverview& group : status.groups) {
@@ -96,9 +116,10 @@ std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_ver
                       group.info.id == kCatalogGroup ? "" : std::to_string(group.volume_count)});
   }
   return fmt::format(
-      "{}\n\n{}\n\nThe feature version is {}.\nThe stores use {} of {}, and have room for {} of new data.\n{}",
-      FormatTable(nodes), FormatTable(groups), feature_version, FormatSize(status.used_bytes),
-      FormatSize(status.capacity_bytes), FormatSize(status.available_bytes),
+      "{}\n\n{}\n\n{}The feature version is {}.\nThe stores{} use {} of {}, and have room for {} of new data.\n{}",
+      FormatTable(nodes), FormatTable(groups), FormatStorageClasses(status), feature_version,
+      has_classes ? " of the default class" : "", FormatSize(status.used_bytes), FormatSize(status.capacity_bytes),
+      FormatSize(status.available_bytes),
       FormatSiteLimits(site_limits) + FormatHostsWithoutClock(hosts_without_clock) + FormatVerdict(status));
 }
 

@@ -11,14 +11,17 @@
 #include "cli/common/output.h"
 #include "cli/common/volume_reference.h"
 #include "cli/volumes/quota_command.h"
+#include "cli/volumes/recall_command.h"
 #include "cli/volumes/volume_space.h"
 #include "monitor/space_json.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/clone.h"
 #include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/mirror.h"
 #include "rpc/schema/move_space.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/storage_class.h"
 
 namespace rowan {
 
@@ -37,12 +40,28 @@ constexpr char kRedundancyHelp[] = "auto (erasure coding from 5 failure domains 
 
 std::string GetTypeName(const VolumeInfo& volume) { return volume.is_block ? "block" : "file"; }
 
+bool HasColdClass(const VolumeInfo& volume) { return volume.cold_policy && !volume.cold_policy->storage_class.empty(); }
+
+// Such as "hdd after 30d".
+std::string DescribeColdPolicy(const ColdPolicy& policy) {
+  const Duration age = policy.min_age;
+  const auto [unit, suffix] = age >= 24h  ? std::pair<Duration, char>(24h, 'd')
+                              : age >= 1h ? std::pair<Duration, char>(1h, 'h')
+                                          : std::pair<Duration, char>(1s, 's');
+  return fmt::format("{} after {:g}{}", policy.storage_class, ConvertToSeconds(age) / ConvertToSeconds(unit), suffix);
+}
+
 Json ConvertToJson(const VolumeInfo& volume) {
-  return {{"name", volume.name},
-          {"id", fmt::format("{:016x}", volume.id)},
-          {"type", GetTypeName(volume)},
-          {"shard", GetGroupName(volume.group)},
-          {"redundancy", GetRedundancyName(volume.redundancy)}};
+  Json json{{"name", volume.name},
+            {"id", fmt::format("{:016x}", volume.id)},
+            {"type", GetTypeName(volume)},
+            {"shard", GetGroupName(volume.group)},
+            {"redundancy", GetRedundancyName(volume.redundancy)}};
+  if (HasColdClass(volume)) {
+    json["cold_class"] = volume.cold_policy->storage_class;
+    json["cold_after_seconds"] = ConvertToSeconds(volume.cold_policy->min_age);
+  }
+  return json;
 }
 
 bool IsDeleted(const VolumeOverview& volume) { return volume.deletion_time != WallTime(); }
@@ -181,6 +200,14 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
               {"Type", GetTypeName(volume)},
               {"Shard", GetGroupName(volume.group)},
               {"Redundancy", std::string(GetRedundancyName(volume.redundancy))}};
+  if (HasColdClass(volume)) table.push_back({"Cold class", DescribeColdPolicy(*volume.cold_policy)});
+  if (volume.cold_policy) {
+    ROWAN_ASSIGN_OR_RETURN(const ClassBytes class_bytes, MeasureClassBytes(*admin, volume));
+    for (const auto& [name, byte_count] : class_bytes) {
+      json["class_bytes"][name] = byte_count;
+      table.push_back({"In class " + name, FormatSize(byte_count)});
+    }
+  }
   ROWAN_ASSIGN_OR_RETURN(const std::vector<CloneOverview> clones, ListClones(*admin));
   if (const auto clone = std::ranges::find(clones, volume.id, &CloneOverview::clone); clone != clones.end()) {
     json["clone_of"] = {{"name", clone->source.name}, {"deleted", !clone->is_source_active}};
@@ -255,13 +282,32 @@ struct SetArguments {
   std::string name;
   std::optional<Redundancy> redundancy;
   std::optional<std::string> transaction_mode;
+  std::optional<std::string> cold_class;
+  std::optional<Duration> cold_age;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", name, "The volume");
     command.AddParameter("--redundancy MODE", redundancy, kRedundancyHelp);
     command.AddParameter("--transactions MODE", transaction_mode, "required (refuse every other change) or optional");
+    command.AddParameter("--cold-class CLASS", cold_class, "The storage class to which old data moves, or none");
+    command.AddParameter("--cold-after DURATION", cold_age, "The age at which data moves (default 30d); 0 is at once");
   }
 };
+
+Result<VolumeInfo> SetColdPolicy(AdminClient& admin, const SetArguments& arguments) {
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin.topology().feature_version, kFeatureVersion5, "--cold-class"));
+  SetColdPolicyRequest request{admin.CreateRequestId(), arguments.name, arguments.cold_class, arguments.cold_age};
+  if (request.storage_class) ROWAN_RETURN_IF_ERROR(ValidateName("storage class", *request.storage_class));
+  if (request.storage_class == kDefaultClassName) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "--cold-class: {:?} is the class of new data; pass none to stop moving data, and run `rowan volume "
+        "recall {}` to bring it back",
+        kDefaultClassName, arguments.name);
+  }
+  if (request.storage_class == kNoClassName) request.storage_class->clear();
+  return admin.CallCatalog(request);
+}
 
 Status SetTransactionMode(AdminClient& admin, const VolumeInfo& volume, bool are_required) {
   if (volume.is_block) {
@@ -274,8 +320,10 @@ Status SetTransactionMode(AdminClient& admin, const VolumeInfo& volume, bool are
 
 Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   const std::optional<std::string>& mode = arguments.transaction_mode;
-  if (!arguments.redundancy && !mode) {
-    return MakeError(ErrorCode::kInvalidArgument, "pass --redundancy auto|copies or --transactions required|optional");
+  const bool sets_cold_policy = arguments.cold_class || arguments.cold_age;
+  if (!arguments.redundancy && !mode && !sets_cold_policy) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "pass --redundancy auto|copies, --transactions required|optional or --cold-class CLASS");
   }
   if (mode && mode != "required" && mode != "optional") {
     return MakeError(ErrorCode::kInvalidArgument, "--transactions: {:?} is neither required nor optional", *mode);
@@ -283,6 +331,15 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(VolumeInfo volume, admin->FindVolume(arguments.name));
   std::vector<std::string> lines;
+  if (sets_cold_policy) {
+    ROWAN_ASSIGN_OR_RETURN(volume, SetColdPolicy(*admin, arguments));
+    lines.push_back(HasColdClass(volume)
+                        ? fmt::format("The data of volume {} moves to class {}.", volume.name,
+                                      DescribeColdPolicy(*volume.cold_policy))
+                        : fmt::format("No further data of volume {0} moves. `rowan volume recall {0}` brings back what "
+                                      "has moved.",
+                                      volume.name));
+  }
   if (mode) {
     ROWAN_RETURN_IF_ERROR(SetTransactionMode(*admin, volume, mode == "required"));
     lines.push_back(fmt::format("Transactions are {} on volume {}.", *mode, volume.name));
@@ -491,7 +548,8 @@ void AddVolumeCommands(Command& root) {
   AddQuotaCommand(group);
   AddAuditCommand(group);
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
-  group.AddCommand("set", "Change how a volume's data is protected, while it serves", RunSet);
+  group.AddCommand("set", "Change how a volume's data is protected or where it is kept", RunSet);
+  AddRecallCommand(group);
   group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);
   group.AddCommand("delete", "Delete a volume that is neither mounted nor released", RunDelete);
   group.AddCommand("purge", "Free the space of a deleted volume now", RunPurge);

@@ -4,6 +4,7 @@
 
 #include "cli/common/output.h"
 #include "cli/common/user_names.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/catalog_admin.h"
 
 namespace rowan {
@@ -14,22 +15,27 @@ constexpr Duration kSpaceTimeout = 3s;
 
 struct UsageArguments {
   std::vector<std::string> names;
+  bool lists_classes = false;
 
-  void Declare(Command& command) { command.AddParameter("[NAME]", names, "The volumes (default: all file volumes)"); }
+  void Declare(Command& command) {
+    command.AddParameter("[NAME]", names, "The volumes (default: all file volumes)");
+    command.AddFlag("--classes", lists_classes, "Show only the space in each storage class, also of block volumes");
+  }
 };
 
-Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminClient& admin, const std::vector<std::string>& names) {
+Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminClient& admin, const UsageArguments& arguments) {
+  const std::vector<std::string>& names = arguments.names;
   std::map<std::string, VolumeInfo> volumes;
   for (const std::string& name : names) {
     ROWAN_ASSIGN_OR_RETURN(volumes[name], admin.FindVolume(name));
-    if (volumes[name].is_block) {
+    if (volumes[name].is_block && !arguments.lists_classes) {
       return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", name);
     }
   }
   if (names.empty()) {
     ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest{}));
     for (const VolumeOverview& overview : overviews) {
-      if (!overview.info.is_block) {
+      if (!overview.info.is_block || arguments.lists_classes) {
         volumes[overview.info.name] = overview.info;
       }
     }
@@ -55,7 +61,21 @@ Status AddUserUsage(AdminClient& admin, const VolumeInfo& volume, std::map<uint3
 
 Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*admin, arguments.names));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*admin, arguments));
+  Json class_json = Json::array();
+  Table class_table{{"VOLUME", "CLASS", "SIZE"}};
+  for (const auto& [name, volume] : volumes) {
+    if (!volume.cold_policy && !arguments.lists_classes) continue;
+    ROWAN_ASSIGN_OR_RETURN(const ClassBytes class_bytes, MeasureClassBytes(*admin, volume));
+    for (const auto& [class_name, byte_count] : class_bytes) {
+      class_json.push_back({{"volume", name}, {"class", class_name}, {"bytes", byte_count}});
+      class_table.push_back({name, class_name, FormatSize(byte_count)});
+    }
+  }
+  if (arguments.lists_classes) {
+    PrintResult(options, class_json, FormatTable(class_table));
+    return {};
+  }
   std::map<uint32_t, UserUsage> users;
   for (const auto& [name, volume] : volumes) {
     ROWAN_RETURN_IF_ERROR(AddUserUsage(*admin, volume, users));
@@ -70,7 +90,7 @@ Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
         {{"user", name}, {"user_id", user_id}, {"used_bytes", usage.used_bytes}, {"inode_count", usage.inode_count}});
     table.push_back({name, std::to_string(user_id), FormatSize(usage.used_bytes), std::to_string(usage.inode_count)});
   }
-  PrintResult(options, json, FormatTable(table));
+  PrintResult(options, json, FormatTable(table) + (class_json.empty() ? "" : "\n\n" + FormatTable(class_table)));
   return {};
 }
 
@@ -89,6 +109,22 @@ std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std:
     }
   }
   return spaces;
+}
+
+Result<ClassBytes> MeasureClassBytes(AdminClient& admin, const VolumeInfo& volume) {
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin.topology().feature_version, kFeatureVersion5, "a storage class"));
+  ROWAN_ASSIGN_OR_RETURN(const auto spaces, admin.CallShard(ListVolumeSpaceRequest{volume.group}));
+  const auto space = spaces.find(volume.id);
+  if (space == spaces.end()) {
+    return MakeError(ErrorCode::kUnavailable, "volume {:?} is moving between shards; repeat the command", volume.name);
+  }
+  ClassBytes class_bytes{{std::string(kDefaultClassName), space->second.object_bytes}};
+  for (const auto& [id, byte_count] : space->second.cold_bytes) {
+    if (FindPlacementGroup(admin.topology(), id) == nullptr) ROWAN_RETURN_IF_ERROR(admin.RefreshTopology());
+    class_bytes.emplace_back(GetStorageClass(admin.topology(), id), byte_count);
+    class_bytes.front().second -= byte_count;
+  }
+  return class_bytes;
 }
 
 std::optional<std::string> DescribeDeletedSnapshots(AdminClient& admin) {
@@ -125,7 +161,8 @@ std::optional<std::string> DescribeDeletedSnapshots(AdminClient& admin) {
 std::string FormatQuota(uint64_t quota_bytes) { return quota_bytes > 0 ? FormatSize(quota_bytes) : "unlimited"; }
 
 void AddUsageCommand(Command& volume_group) {
-  volume_group.AddCommand("usage", "Show the space and inodes of each user, largest first", RunUsage);
+  volume_group.AddCommand("usage", "Show the space and inodes of each user, and the space in each storage class",
+                          RunUsage);
 }
 
 }  // namespace rowan

@@ -17,6 +17,10 @@ std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std:
 std::optional<std::string> DescribeDeletedSnapshots(AdminClient& admin);
 
 // A `quota_bytes` of 0 is unlimited.
+// By class name, the default class first: the logical size of a volume's objects, including those of its snapshots.
+using ClassBytes = std::vector<std::pair<std::string, uint64_t>>;
+Result<ClassBytes> MeasureClassBytes(AdminClient& admin, const VolumeInfo& volume);
+
 std::string FormatQuota(uint64_t quota_bytes);
 
 void AddUsageCommand(Command& volume_group);

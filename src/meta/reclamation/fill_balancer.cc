@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "payload/erasure_code.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -27,10 +28,11 @@ Task<> FillBalancer::Refresh() {
   bool is_settled = true;
   size_t store_count = 0;
   for (const auto& [id, node] : topology.nodes) {
-    store_count += node.kind == NodeKind::kStore && node.state == NodeState::kActive ? 1 : 0;
+    store_count += IsStoreOfClass(node, {}) && node.state == NodeState::kActive ? 1 : 0;
   }
   uint64_t epoch_sum = 0;
   for (const PlacementGroup& group : topology.placement_groups) {
+    if (!group.storage_class.empty()) continue;
     epoch_sum += group.epoch.value();
     is_settled &= group.previous_stores.empty() && (!group.is_closed || group.stores.empty());
   }
@@ -77,7 +79,9 @@ double FillBalancer::BuildModel(const StoreFills& fills) {
     max_batch_bytes_ = std::clamp(static_cast<size_t>(kMaxBatchShare * fair_bytes), kMinBatchBytes, max_batch_bytes_);
   }
   for (const PlacementGroup& group : context_.cluster.topology().placement_groups) {
-    Group& entry = groups_.emplace_back(Group{{}, group.data_fragment_count, !group.is_closed});
+    Group& entry =
+        groups_.emplace_back(Group{{}, group.data_fragment_count, !group.is_closed && group.storage_class.empty()});
+    if (!group.storage_class.empty()) continue;
     for (const NodeId store : group.stores) {
       const auto found = store_indexes.find(store);
       if (found == store_indexes.end()) {

@@ -15,7 +15,7 @@ class ObjectRewriter {
   // The new object is the concatenation of `sources`, which are of one volume. Keep the result until the commit that
   // names it has an outcome.
   Task<Result<Attachment::ObjectReservation>> Rewrite(std::vector<ObjectRange> sources, PlacementChoice choice,
-                                                      PutOptions options);
+                                                      PutOptions options, bool verifies_target = false);
 
   // Records the result of a relocation or a recoding, including its choice of a group and its commit.
   void RecordResult(ErrorCode code);

@@ -1,7 +1,8 @@
 #include "meta/reclamation/recoder.h"
 
 #include "base/log.h"
-#include "store_client/object_inspector.h"
+#include "meta/reclamation/object_lookup.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -12,12 +13,10 @@ constexpr Duration kFillRefreshInterval = 1min;
 constexpr size_t kMinWindowBytes = 256 * kKiB;
 constexpr size_t kWindowBytesPerStore = kMiB;
 constexpr size_t kMaxWindowBytes = 256 * kMiB;
-// Bounds the wait for the record cache of a busy shard to become clean.
-constexpr int kMaxPartialFlushes = 1024;
 
 size_t GetWindowLimit(const Topology& topology) {
   const size_t store_count = std::ranges::count_if(
-      topology.nodes, [](const auto& entry) { return entry.second.kind == NodeKind::kStore && entry.second.is_live; });
+      topology.nodes, [](const auto& entry) { return IsStoreOfClass(entry.second, {}) && entry.second.is_live; });
   return std::clamp(store_count * kWindowBytesPerStore, kMaxObjectBytes, kMaxWindowBytes);
 }
 
@@ -79,10 +78,7 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, std::opt
   for (const TimePoint deadline = runtime.Now() + kMaxTurnDuration;
        scanner.is_scanning() && runtime.Now() < deadline;) {
     const TimePoint start_time = runtime.Now();
-    // A listing flushes the record cache, which would otherwise stall the loop.
-    for (int count = 0; count < kMaxPartialFlushes && shard_.state().FlushCachesPartly(); ++count) {
-      co_await runtime.Yield();
-    }
+    co_await FlushCachesGradually(runtime, shard_);
     std::vector<Task<Status>> batches;
     std::vector<ObjectRange> taken_objects;
     const size_t batch_bytes = std::min(window_bytes_, balancer_.GetMaxBatchBytes());
@@ -128,39 +124,11 @@ Task<Status> Recoder::RecodeBatch(std::vector<ObjectRange> objects, uint32_t dat
   if (byte_count.ok() || byte_count.code() == ErrorCode::kNoSpace || objects.size() == 1) {
     co_return byte_count.status();
   }
-  std::vector<ObjectRange> readable_objects = co_await ListReadableObjects(objects);
+  std::vector<ObjectRange> readable_objects = co_await ListReadableObjects(context_, shard_, objects);
   if (!readable_objects.empty() && readable_objects.size() < objects.size()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await RecodeBatch(std::move(readable_objects), data_fragment_count, report));
   }
   co_return byte_count.status();
-}
-
-Task<std::vector<ObjectRange>> Recoder::ListReadableObjects(std::span<const ObjectRange> objects) {
-  std::vector<Inspection> inspections;
-  std::vector<std::pair<ObjectRange, size_t>> inspection_indexes;
-  for (const ObjectRange& object : objects) {
-    std::optional<ObjectUsage> usage = shard_.state().garbage().FindObject(object.object);
-    if (usage && usage->forward) {
-      usage = shard_.state().garbage().FindObject(usage->forward->object);
-    }
-    if (!usage) {
-      continue;
-    }
-    // The objects of one target are adjacent in a batch.
-    if (inspections.empty() || inspections.back().usage.object != usage->object) {
-      inspections.push_back({*usage});
-    }
-    inspection_indexes.emplace_back(object, inspections.size() - 1);
-  }
-  ObjectInspector inspector(context_.rpc_client, /*verifies_checksums=*/true, PayloadOptions::kSilenceTimeout);
-  co_await inspector.InspectObjects(context_.cluster.topology(), inspections);
-  std::vector<ObjectRange> readable_objects;
-  for (const auto& [object, index] : inspection_indexes) {
-    if (inspections[index].IsReadable()) {
-      readable_objects.push_back(object);
-    }
-  }
-  co_return readable_objects;
 }
 
 Task<Result<uint64_t>> Recoder::ForwardToNewObject(std::vector<ObjectRange> objects, uint32_t data_fragment_count) {

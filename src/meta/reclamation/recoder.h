@@ -1,7 +1,7 @@
 // Brings cold objects into the layout that their volume's redundancy and the cluster call for: it packs small copied
 // objects into coded ones, converts volumes whose redundancy has changed, and follows the cluster as it grows or
 // shrinks. It forwards whole objects and changes no extent, so snapshots and releases are recoded too, and no write
-// conflicts with it.
+// conflicts with it. It leaves the objects of other storage classes to Archiver.
 #pragma once
 
 #include <map>
@@ -27,7 +27,6 @@ class Recoder {
                       GarbageReport& report);
   // If some objects are lost, corrupt or unreachable, it recodes the others and returns an error.
   Task<Status> RecodeBatch(std::vector<ObjectRange> objects, uint32_t data_fragment_count, GarbageReport& report);
-  Task<std::vector<ObjectRange>> ListReadableObjects(std::span<const ObjectRange> objects);
   // Returns the number of bytes recoded.
   Task<Result<uint64_t>> ForwardToNewObject(std::vector<ObjectRange> objects, uint32_t data_fragment_count);
 

@@ -1,5 +1,7 @@
 #include "meta/reclamation/recoding_scanner.h"
 
+#include "meta/reclamation/recoding_rules.h"
+#include "payload/storage_classes.h"
 #include "store_client/range_rewrite.h"
 
 namespace rowan {
@@ -8,12 +10,6 @@ namespace {
 constexpr size_t kObjectsPerPage = 512;
 constexpr size_t kMaxBatchObjects = 2048;
 constexpr size_t kMaxCandidates = 8 * kMaxBatchObjects;
-// A wider layout is worth a rewrite if the present one takes this much more space.
-constexpr double kMinOverheadRatio = 1.1;
-// As for compaction: a target that is left alone takes at most 1.25 times its live bytes.
-constexpr double kMinTargetUtilization = 0.8;
-// All objects are listed again whenever a further part of this size of the targets has died.
-constexpr uint64_t kTargetGarbageDivisor = 20;
 
 // The object that has the bytes of `usage.object`.
 const ObjectId& GetBackingObject(const ObjectUsage& usage) {
@@ -34,8 +30,9 @@ void RecodingScanner::Update(ShardState& state, RecodingGoal goal, TimePoint now
   const size_t previous_closed_count =
       std::exchange(closed_group_count_, std::ranges::count_if(groups, &PlacementGroup::is_closed));
   // A drain waits for the objects of such groups.
-  has_closing_groups_ =
-      std::ranges::any_of(groups, [](const PlacementGroup& group) { return group.is_closed && !group.stores.empty(); });
+  has_closing_groups_ = std::ranges::any_of(groups, [](const PlacementGroup& group) {
+    return group.is_closed && !group.stores.empty() && group.storage_class.empty();
+  });
   is_forced |= has_closing_groups_;
   if (previous_goal == RecodingGoal()) {
     aging_ = state.garbage().GetSealPoint();
@@ -197,14 +194,10 @@ bool RecodingScanner::ShouldRecode(ShardState& state, const ObjectUsage& usage) 
   if (usage.is_forward_target) return false;
   const Placement placement = GetBackingObject(usage).placement;
   const PlacementGroup* group = FindPlacementGroup(cluster_.topology(), placement.group());
+  if (group != nullptr && !group->storage_class.empty()) return false;
   if (group != nullptr && group->is_closed) return true;
   if (goal_.only_empties_closed_groups) return false;
-  const uint32_t present_count = std::max(placement.data_fragment_count(), 1U);
-  if (goal_.data_fragment_count == 1
-          ? present_count > 1
-          : GetStorageOverhead(present_count) > kMinOverheadRatio * GetStorageOverhead(goal_.data_fragment_count)) {
-    return true;
-  }
+  if (IsLayoutOutdated(GetBackingObject(usage), goal_.data_fragment_count)) return true;
   const std::optional<ObjectUsage> target =
       usage.forward ? state.garbage().FindObject(usage.forward->object) : std::nullopt;
   return target && static_cast<double>(target->referenced_bytes) < kMinTargetUtilization * target->size;

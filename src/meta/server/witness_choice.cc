@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/checksum.h"
+#include "payload/storage_classes.h"
 
 namespace rowan {
 namespace {
@@ -34,7 +35,8 @@ std::vector<Candidate> ListCandidates(const Topology& topology, const GroupInfo&
   };
   std::vector<Candidate> stores;
   for (const auto& [id, node] : topology.nodes) {
-    if (node.kind != NodeKind::kStore || node.state == NodeState::kRemoved) continue;
+    // A commit may wait for a witness's flush, which the disks of other classes would delay.
+    if (!IsStoreOfClass(node, {}) || node.state == NodeState::kRemoved) continue;
     stores.push_back({get_suitability(node), ComputeChecksum(node.name, group.id.value()), &node});
   }
   std::ranges::sort(stores, {}, [](const Candidate& store) { return std::tie(store.suitability, store.hash); });

@@ -21,6 +21,8 @@ struct ShardOptions {
   // An object is recoded once its volume has not changed for the first time, or once it is older than the second.
   Duration recoding_quiet_period = 20s;
   Duration recoding_age = 30min;
+  // While hosts are busy, the bytes that move between storage classes, for each store of the default class.
+  uint64_t busy_archive_bytes_per_second = 2 * kMiB;
   // Between two comparisons of the replicas, in one term.
   Duration comparison_interval = 24h;
   // Validations and commits per second, above which one loop of a leader has the gateways send fewer and larger

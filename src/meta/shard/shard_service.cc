@@ -60,6 +60,9 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       compactor(context, shard, rewriter, garbage_collector, options),
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
+      class_mover(context, shard, rewriter, options.busy_archive_bytes_per_second),
+      archiver(context, shard, class_mover),
+      recaller(context, shard, class_mover, archiver),
       volume_mover(context, shard, *leases),
       backup_worker(context, shard, *leases, *recalls, *cuts),
       transaction_worker(context.runtime, shard, *leases, *recalls),
@@ -91,6 +94,8 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleFindForwards);
   server.Register(this, &ShardService::HandleCollectGarbage);
   server.Register(this, &ShardService::HandleReclaimSpace);
+  server.Register(this, &ShardService::HandleRecallObjects);
+  server.Register(this, &ShardService::HandleListClassMoveErrors);
   server.Register(this, &ShardService::HandleProposal<AttachRequest, AttachCommand>);
   server.Register(this, &ShardService::HandleProposal<SetFenceRequest, SetFenceCommand>);
   server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest, CreateShardVolumeCommand>);

@@ -6,6 +6,8 @@
 #include "meta/checks/map_check_service.h"
 #include "meta/checks/replica_comparer.h"
 #include "meta/moves/volume_mover.h"
+#include "meta/reclamation/archiver.h"
+#include "meta/reclamation/object_recaller.h"
 #include "meta/reclamation/recoder.h"
 #include "meta/reclamation/space_reclaimer.h"
 #include "meta/shard/batch_pacer.h"
@@ -61,6 +63,9 @@ class ShardService {
     Compactor compactor;
     Recoder recoder;
     SpaceReclaimer space_reclaimer;
+    ClassMover class_mover;
+    Archiver archiver;
+    ObjectRecaller recaller;
     VolumeMover volume_mover;
     BackupWorker backup_worker;
     TransactionWorker transaction_worker;
@@ -117,6 +122,9 @@ class ShardService {
   Task<Result<std::vector<ObjectForward>>> HandleFindForwards(const PeerIdentity& peer, FindForwardsRequest request);
   Task<Result<GarbageReport>> HandleCollectGarbage(const PeerIdentity& peer, CollectGarbageRequest request);
   Task<Result<bool>> HandleReclaimSpace(const PeerIdentity& peer, ReclaimSpaceRequest request);
+  Task<Result<RecallProgress>> HandleRecallObjects(const PeerIdentity& peer, RecallObjectsRequest request);
+  Task<Result<std::map<VolumeId, Status>>> HandleListClassMoveErrors(const PeerIdentity& peer,
+                                                                     ListClassMoveErrorsRequest request);
 
   NodeContext context_;
   ShardOptions options_;

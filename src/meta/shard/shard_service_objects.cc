@@ -87,4 +87,16 @@ Task<Result<bool>> ShardService::HandleReclaimSpace(const PeerIdentity& /*peer*/
   co_return co_await leadership_->space_reclaimer.Reclaim();
 }
 
+Task<Result<RecallProgress>> ShardService::HandleRecallObjects(const PeerIdentity& /*peer*/,
+                                                               RecallObjectsRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await leadership_->recaller.Recall(std::move(request));
+}
+
+Task<Result<std::map<VolumeId, Status>>> ShardService::HandleListClassMoveErrors(const PeerIdentity& /*peer*/,
+                                                                                 ListClassMoveErrorsRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return leadership_->archiver.ListErrors();
+}
+
 }  // namespace rowan

@@ -19,8 +19,12 @@ struct StoreFill {
 };
 
 struct StoreFills {
-  std::vector<StoreFill> stores;  // Those that have reported recently.
+  std::vector<StoreFill> stores;  // Those of the default class that have reported recently.
   uint32_t shard_count = 0;       // Of the shards that have volumes.
+
+  static constexpr size_t kBaseFieldCount = 2;
+  uint32_t archiving_shard_count = 0;  // Of the shards that have volumes with a cold policy.
+  uint64_t host_request_rate = 0;      // Per second, over all gateways and sites.
 };
 
 // Requires feature version 2.

@@ -86,6 +86,17 @@ bool RelocateHistory(LiveVolume& volume, const Relocation& relocation, bool is_d
   return volume.map.chunk_history().Relocate(relocation.inode, copies, relocation.payload.object_size, is_dry_run);
 }
 
+// A copy is as old as the youngest of its originals, so that compaction neither delays archiving nor ends a recall.
+struct InheritedAge {
+  uint32_t origin = 0;
+  LogIndex recall_revision;
+
+  void Add(const ObjectRecord& object) {
+    origin = std::max(origin, object.age_origin);
+    recall_revision = std::max(recall_revision, object.recall_revision);
+  }
+};
+
 }  // namespace
 
 Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, FeatureVersion feature_version) {
@@ -96,10 +107,20 @@ Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, Feature
   if (GetBranchTag(relocation.inode) || volume.map.IsClaimed(relocation.inode)) {
     return MakeError(ErrorCode::kConflict, "inode {} belongs to a transaction", relocation.inode);
   }
+  ObjectTable& objects = volume.map.objects();
+  InheritedAge age;
+  age.Add(objects.Load(relocation.payload.range.object).value);
+  for (const Extent& extent : relocation.expected_extents) age.Add(objects.Load(extent.source.object).value);
   // This comes first, because it moves the live chunks that snapshots cover to history.
   const Status status = RelocateLiveExtents(volume, relocation, feature_version);
   const bool has_changed_history =
       feature_version >= kFeatureVersion3 && RelocateHistory(volume, relocation, /*is_dry_run=*/false);
+  if (Cached<ObjectRecord>& copy = objects.Load(relocation.payload.range.object);
+      copy.exists() && feature_version >= kFeatureVersion5) {
+    copy->age_origin = age.origin;
+    copy->recall_revision = age.recall_revision;
+    volume.map.cache().MarkDirty(copy);
+  }
   return has_changed_history ? Status() : status;
 }
 

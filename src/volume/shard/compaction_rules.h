@@ -12,6 +12,8 @@ using LiveVolumes = std::map<VolumeId, LiveVolume>;
 
 // Objects that are left alone take at most 1 / 0.8 = 1.25 times their live bytes.
 inline constexpr double kMinObjectUtilization = 0.8;
+// The same for an object outside the default storage class.
+inline constexpr double kMinColdUtilization = 0.5;
 // Above this, the volume as a whole is within the same bound, and a pass is not worth its reads.
 inline constexpr double kMinVolumeUtilization = 0.85;
 

@@ -115,6 +115,7 @@ bool CompactionScanner::ShouldEmptyObject(const ObjectId& id, const ObjectRecord
   if (mode_ == CompactionMode::kBackground) {
     return utilization < kMinObjectUtilization;
   }
+  if (object.storage_class) return false;  // Its copy would take space from the full stores, and free none.
   if (victim_budget_bytes_ == 0 || victims_.size() == kMaxVictimCount || utilization > max_victim_utilization_) {
     return victims_.contains(id);
   }

@@ -459,8 +459,9 @@ Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
     const bool is_sealed = lifecycle.IsSealed(object) || !lifecycle.IsOwnGeneration(object.generation);
     // The leader may have chosen the object before a concurrent move or recall applied.
     const ObjectRecord& record = objects.Load(object).value;
-    const bool may_enter_class = command.storage_class ? !IsHeldByRecall(record, command.policy_revision, time_)
-                                                       : !record.storage_class || command.is_recall;
+    const bool may_enter_class = command.storage_class
+                                     ? record.storage_class || !IsHeldByRecall(record, command.policy_revision, time_)
+                                     : !record.storage_class || command.is_recall;
     if (is_sealed && may_enter_class && objects.Forward(object, target, command.storage_class)) {
       forwarded_bytes += length;
     }

@@ -163,6 +163,10 @@ class SliceBuilder {
     entry.is_frozen =
         has_all_versions_ ? volume_.IsFrozen(object.stamp) : volume_.map.history().IsCovered(object.stamp);
     entry.utilization = GetUtilization(object.value);
+    // The copy of an archived object passes through the default class, so it must free more.
+    if (object->storage_class && entry.utilization >= kMinColdUtilization) {
+      entry.utilization = std::max(entry.utilization, 1.0);
+    }
     if (object->role == ObjectRole::kForwarded) return entry;
     entry.overhead = GetStorageOverhead(std::max(id.placement.data_fragment_count(), 1U));
     slice_.min_overhead = std::min(slice_.min_overhead, *entry.overhead);
