@@ -13,8 +13,8 @@ constexpr size_t kMaxBucketBatchObjects = 64 * 1024;
 
 // A batch takes its share of the window's slots, so the window can change its size.
 constexpr size_t kWindowSlotCount = 1024;
-// While a store writes one batch, it reads or verifies another.
-constexpr size_t kWindowBytesPerStore = 2 * kMaxObjectBytes;
+// As many as a store rewrites at once. While it writes one batch, it reads or verifies the others.
+constexpr size_t kWindowBytesPerStore = 4 * kMaxObjectBytes;
 constexpr size_t kMaxWindowBytes = 512 * kMiB;
 constexpr size_t kBucketWindowBytes = 6 * kMaxBucketObjectBytes;
 
