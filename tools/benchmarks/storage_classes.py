@@ -71,7 +71,7 @@ def measure_waves(cluster: Cluster, size: int, arguments: argparse.Namespace) ->
 
     def run_wave(name: str, *command: str) -> None:
         os.sync()
-        wave = cluster.spawn("bench", "render", "--json", "--duration", arguments.duration,
+        wave = cluster.spawn("bench", "render", "--json", "--duration", arguments.duration, *arguments.render_options,
                              *(f"--assets={path}" for path in asset_directories),
                              *(f"--shots={path}" for path in shot_directories))
         time.sleep(1)
@@ -108,7 +108,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=10, metavar="SECONDS", help="of a wave (default: 10)")
     parser.add_argument("--pause", type=int, default=5, metavar="SECONDS",
                         help="for the deletion of the old copies, after a move (default: 5)")
-    for name, command in [("cluster", "cluster up"), ("assets", "bench assets")]:
+    for name, command in [("cluster", "cluster up"), ("assets", "bench assets"), ("render", "bench render")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
                             help=f"more options for `rowan {command}`, as in --{name}-options='--NAME VALUE'")
     arguments = parser.parse_args()
