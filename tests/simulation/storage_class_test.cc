@@ -211,6 +211,59 @@ TEST_F(StorageClassTest, OutageOfTheColdClassIsReportedAndSparesHotData) {
   ExpectContent(client_->reader(), /*first_write_id=*/200);
 }
 
+TEST_F(StorageClassTest, HotDataIsCompactedWhileTheColdClassIsDown) {
+  StartClasses();
+  WriteAndArchive();
+  ASSERT_THAT(Run(cluster_->CallCatalog(SetColdPolicyRequest{{}, kVolumeName, ""})), IsOk());
+  const InodeId cold_file = std::exchange(file_, *Run(client_->CreateFile("hot")));
+  WriteFile();
+  for (const std::string& name : cold_stores_) GetHost(name).CutPower();
+  for (const InodeId file : {file_, cold_file}) {
+    file_ = file;
+    for (uint64_t offset = 0; offset < kFileBytes; offset += kCallBytes) {
+      PunchHole({offset + kCallBytes / 8, 7 * kCallBytes / 8});
+    }
+  }
+  EXPECT_TRUE(WaitForLiveBytes(default_stores_, 3.0 / 8));
+  for (const std::string& name : cold_stores_) cluster_->StartNode(name);
+  ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+  EXPECT_TRUE(WaitForLiveBytes(cold_stores_, 0));
+  ExpectContent(client_->reader(), /*first_write_id=*/1, /*step=*/1, kCallBytes / 8);
+}
+
+TEST_F(StorageClassTest, MovesArePacedWhileHostsAreBusy) {
+  constexpr uint64_t kBytesPerSecond = 16 * kKiB;
+  StartClasses();
+  cluster_->config().meta.shard.busy_archive_bytes_per_second = kBytesPerSecond;
+  CutPowerAndRestart(cluster_->ListNodes(NodeKind::kMeta));
+  for (uint64_t index = 0; index < 6; ++index) {
+    WriteFile();
+    file_ = *Run(client_->CreateFile(std::to_string(index)));
+  }
+  cluster_->CreateVolume("busy");
+  SimulatedClient& writer = MountVolume({}, "busy");
+  const InodeId busy_file = CreateWrittenFile(writer, "log");
+  bool is_writing = true;
+  const auto write = [&]() -> Task<Empty> {
+    while (is_writing) {
+      const Result<MutationResult> result = co_await writer.WritePattern(busy_file, {0, 512}, 1);
+      EXPECT_THAT(result, IsOk());
+      co_await cluster_->runtime().Sleep(10ms);
+    }
+    co_return {};
+  };
+  const Future<Empty> writes = Start(write());
+  cluster_->RunFor(2s);
+  ASSERT_THAT(SetPolicy(), IsOk());
+  // Three stores may move one batch in 85 s.
+  cluster_->RunFor(20s);
+  EXPECT_EQ(GetColdBytes(), kMaxObjectBytes);
+  is_writing = false;
+  cluster_->RunFor(5s);
+  EXPECT_EQ(GetColdBytes(), 6 * kFileBytes);
+  EXPECT_TRUE(writes.is_set());
+}
+
 TEST_F(StorageClassTest, TargetIsReadBackAndCompared) {
   StartClasses();
   WriteAndArchive();

@@ -1,6 +1,7 @@
 #include "meta/reclamation/compactor.h"
 
 #include "base/log.h"
+#include "payload/storage_classes.h"
 #include "volume/map/chunk.h"
 
 namespace rowan {
@@ -19,6 +20,8 @@ constexpr Duration kMinPassInterval = 1s;
 constexpr Duration kShortGracePeriod = 500ms;
 // Candidates wait at most this long for others to fill the window, because their sources may die meanwhile.
 constexpr Duration kMaxScanDuration = 50ms;
+// After a relocation from another storage class has failed, none is tried for this long.
+constexpr Duration kColdRetryDelay = 1min;
 constexpr Duration kMaxPublishDelay = 2s;
 constexpr uint64_t kMinPublishGarbageBytes = 4 * kMiB;
 constexpr size_t kMaxPagesPerStep = 256;
@@ -237,17 +240,41 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   co_return report;
 }
 
+Compactor::Candidates Compactor::TakeColdCandidates(Candidates& candidates) {
+  const Topology& topology = context_.cluster.topology();
+  const auto is_cold = [&](const Extent& extent) {
+    const std::optional<ObjectUsage> usage = shard_.state().garbage().FindObject(extent.source.object);
+    return usage && usage->forward && !GetStorageClass(topology, usage->forward->object.placement.group()).empty();
+  };
+  const auto is_default = [](const PlacementGroup& group) { return group.storage_class.empty(); };
+  if (std::ranges::all_of(topology.placement_groups, is_default)) return {};
+  Candidates cold_candidates;
+  for (CompactionCandidate& candidate : std::exchange(candidates, {})) {
+    (std::ranges::any_of(candidate.extents, is_cold) ? cold_candidates : candidates).push_back(std::move(candidate));
+  }
+  return cold_candidates;
+}
+
 Task<uint64_t> Compactor::RelocateAll(Candidates candidates, Limits limits) {
   Semaphore buffer_space(limits.window_bytes);
   std::vector<Task<Result<uint64_t>>> relocations;
-  const std::vector<Candidates> batches = PackCandidates(std::move(candidates));
+  // A class that is down must not fail the batches of the default class, and its data frees no space there.
+  Candidates cold_candidates = TakeColdCandidates(candidates);
+  if (limits.requires_coding || context_.runtime.Now() < cold_retry_time_) cold_candidates.clear();
+  std::vector<Candidates> batches = PackCandidates(std::move(candidates));
+  const size_t hot_batch_count = batches.size();
+  std::ranges::move(PackCandidates(std::move(cold_candidates)), std::back_inserter(batches));
   relocations.reserve(batches.size());
   for (const Candidates& batch : batches) relocations.push_back(Relocate(batch, limits, buffer_space));
   uint64_t relocated_bytes = 0;
   Candidates refused_candidates;
   size_t batch_index = 0;
   for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
-    rewriter_.RecordResult(byte_count.code());
+    if (batch_index < hot_batch_count) {
+      rewriter_.RecordResult(byte_count.code());
+    } else if (!byte_count.ok() && byte_count.code() != ErrorCode::kBusy) {
+      cold_retry_time_ = context_.runtime.Now() + kColdRetryDelay;
+    }
     if (byte_count.ok()) relocated_bytes += *byte_count;
     if (!byte_count.ok()) LogDebug("shard {}: a relocation failed: {}", shard_.group().id(), byte_count.status());
     if (limits.retries_by_object && byte_count.code() == ErrorCode::kNoSpace) {

@@ -47,6 +47,8 @@ class Compactor {
   Task<Status> RunPeriodicPass(bool is_regular);
   Task<> RunPeriodicStep(Candidates candidates, Limits limits, Semaphore::Permit permit);
   Task<> DeletePromptly();
+  // Removes and returns the candidates that have an extent outside the default storage class.
+  Candidates TakeColdCandidates(Candidates& candidates);
   // Returns the number of bytes moved. What fails is left to the next pass.
   Task<uint64_t> RelocateAll(Candidates candidates, Limits limits);
   // Moves `candidates`, which are of one volume, into one new object. Returns the number of bytes moved.
@@ -61,6 +63,7 @@ class Compactor {
   CompactionPacer pacer_;
   WaitQueue fills_refreshed_;
   bool is_behind_ = false;
+  TimePoint cold_retry_time_;
   // When each volume's last publish attempt asked for a pass.
   std::map<VolumeId, std::pair<LogIndex, TimePoint>> publish_requests_;
   bool is_pass_requested_ = false;
