@@ -11,6 +11,12 @@ def get_class_bytes(cluster, volume):
     return {row["class"]: row["bytes"] for row in cluster.run_json("volume", "usage", "--classes", volume)}
 
 
+def restart_gateway(cluster):
+    """Empties its cache."""
+    cluster.stop_node("gateway-0")
+    cluster.start_node("gateway-0")
+
+
 def test_show_is_archived_read_and_recalled(create_cluster, fuse):
     cluster = create_cluster("--stores", 3, "--sites", 0, "--gateways", 1)
     cluster.run("volume", "create", "show")
@@ -37,17 +43,19 @@ def test_show_is_archived_read_and_recalled(create_cluster, fuse):
     assert [(entry["name"], entry["layout"], entry["store_count"]) for entry in status["storage_classes"]] == [
         ("default", "copies", 3), ("hdd", "2+2", 5)]
     assert {node["name"]: node.get("class") for node in status["nodes"]}["hdd-0"] == "hdd"
-    # A gateway that has restarted has none of the bytes in its cache.
-    cluster.stop_node("gateway-0")
-    cluster.start_node("gateway-0")
+    restart_gateway(cluster)
     clone_root = cluster.mount("sequel").path
     assert {name: (clone_root / name).read_bytes() for name in contents} == contents
 
     assert "missing" in cluster.run("volume", "recall", "show:missing", check=False).stderr
     assert cluster.run_json("volume", "recall", "show@final:/a")["recalled_bytes"] == 5 * MIB + 1000
     assert get_class_bytes(cluster, "show") == {"default": 5 * MIB + 1000, "hdd": 3 * MIB}
-    assert cluster.run_json("volume", "recall", "sequel")["recalled_bytes"] == 3 * MIB
-    assert cluster.run_json("volume", "recall", "show")["recalled_bytes"] == 0
+    assert cluster.run_json("volume", "recall", "show")["recalled_bytes"] == 3 * MIB
+    cluster.run("volume", "set", "show", "--cold-after", "0")
+    wait_until(lambda: get_class_bytes(cluster, "show")["default"] == 0, "all data is cold again")
+    cluster.run("volume", "delete", "show", "--purge", "--force", "--yes")
+    assert cluster.run_json("volume", "recall", "sequel")["recalled_bytes"] == total_bytes
     cluster.kill_nodes(*cluster.list_nodes("hdd"))
-    fresh_root = cluster.mount("show").path
+    restart_gateway(cluster)
+    fresh_root = cluster.mount("sequel").path
     assert {name: (fresh_root / name).read_bytes() for name in contents} == contents

@@ -33,13 +33,14 @@ def test_cell_that_has_never_started_does_not_prevent_the_confirmation(create_cl
         assert "Removed wrong-1, wrong-2, wrong-3." in cluster.run("node", "remove", "wrong-1").stdout
 
 
-def test_clones_candidates_and_partial_releases_are_refused_until_the_confirmation(create_cluster):
+def test_clones_classes_candidates_and_partial_releases_are_refused_until_the_confirmation(create_cluster):
     """A catalog of the previous version would ignore the options, and publish everything at once."""
     with start_archived_cluster(create_cluster, "format-4") as cluster:
         cluster.run("volume", "create", "new")
         cluster.run("release", "publish", "new")
         commands = ["volume clone new trial", "release publish new --only new:/", "release publish new --candidate",
-                    "release activate new 3"]
+                    "release activate new 3", "node add store a b c --set store.class=hdd",
+                    "volume set new --cold-class hdd", "volume recall new"]
         for command in commands:
             assert "rowan cluster upgrade" in cluster.run(*command.split(), check=False).stderr
         cluster.run("cluster", "upgrade")

@@ -7,6 +7,8 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxWaitDuration = 1s;
+// Without a request for this long, the command has ended, and its waiting batches are dropped.
+constexpr Duration kAbandonmentTimeout = 10s;
 // Further requests wait for their turn by being repeated.
 constexpr size_t kMaxMovingObjectCount = 64 * kMaxRecalledObjectCount;
 
@@ -42,22 +44,25 @@ Task<Result<RecallProgress>> ObjectRecaller::RecallObjects(RecallObjectsRequest 
   }
 
   RecallProgress progress;
+  recalls_[request.volume].last_request_time = context_.runtime.Now();
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectUsage> objects, co_await FindColdObjects(request));
   const MoveBatch empty_batch{.redundancy = info.ok() ? info->redundancy : Redundancy::kAuto};
   MoveBatch batch = empty_batch;
   for (const ObjectUsage& usage : objects) {
     if (moving_objects_.size() >= kMaxMovingObjectCount || !moving_objects_.insert(usage.object).second) continue;
-    while (!mover_.AddToBatch(usage, batch)) tasks_.Spawn(MoveObjects(std::exchange(batch, empty_batch)));
+    while (!mover_.AddToBatch(usage, batch)) AddBatch(request.volume, std::exchange(batch, empty_batch));
     progress.started_bytes += usage.size;
   }
-  if (!batch.objects.empty()) tasks_.Spawn(MoveObjects(std::move(batch)));
+  if (!batch.objects.empty()) AddBatch(request.volume, std::move(batch));
 
-  const auto is_moving = [&](const ObjectUsage& usage) { return moving_objects_.contains(usage.object); };
+  const auto is_moving = [&](const ObjectUsage& usage) {
+    return moving_objects_.contains(usage.object) || moving_objects_.size() >= kMaxMovingObjectCount;
+  };
   while (std::ranges::any_of(objects, is_moving) && co_await WaitUntil(context_.runtime, move_completed_, deadline)) {
   }
   ROWAN_CO_ASSIGN_OR_RETURN(objects, co_await FindColdObjects(request));
   for (const ObjectUsage& usage : objects) progress.remaining_bytes += usage.size;
-  if (auto error = errors_.extract(request.volume)) progress.last_error = std::move(error.mapped());
+  progress.last_error = std::exchange(recalls_[request.volume].error, {});
   co_return progress;
 }
 
@@ -78,11 +83,32 @@ Task<Result<std::vector<ObjectUsage>>> ObjectRecaller::FindColdObjects(const Rec
   co_return usages;
 }
 
-Task<> ObjectRecaller::MoveObjects(MoveBatch batch) {
-  const Semaphore::Permit permit = co_await mover_.WaitForTurn(batch);
-  if (Status status = co_await mover_.Move(batch); !status.ok()) {
-    errors_[batch.objects.front().object.volume] = std::move(status);
+void ObjectRecaller::AddBatch(VolumeId volume, MoveBatch batch) {
+  std::deque<MoveBatch>& batches = recalls_[volume].waiting_batches;
+  batches.push_back(std::move(batch));
+  if (batches.size() == 1) tasks_.Spawn(StartBatches(volume));
+}
+
+Task<> ObjectRecaller::StartBatches(VolumeId volume) {
+  VolumeRecall& recall = recalls_[volume];
+  for (std::deque<MoveBatch>& batches = recall.waiting_batches; !batches.empty(); batches.pop_front()) {
+    if (context_.runtime.Now() > recall.last_request_time + kAbandonmentTimeout) {
+      FinishBatch(batches.front());
+      continue;
+    }
+    Semaphore::Permit permit = co_await mover_.WaitForTurn(batches.front());
+    tasks_.Spawn(MoveObjects(volume, std::move(batches.front()), std::move(permit)));
   }
+}
+
+Task<> ObjectRecaller::MoveObjects(VolumeId volume, MoveBatch batch, Semaphore::Permit /*permit*/) {
+  if (Status status = co_await mover_.Move(batch); !status.ok()) recalls_[volume].error = std::move(status);
+  // The policy may have been set again since the objects were marked.
+  archiver_.RecordRecall(volume);
+  FinishBatch(batch);
+}
+
+void ObjectRecaller::FinishBatch(const MoveBatch& batch) {
   for (const ObjectRange& range : batch.objects) moving_objects_.erase(range.object);
   move_completed_.NotifyAll();
 }

@@ -2,6 +2,7 @@
 // repeats its requests, so a new leader continues the moves.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <set>
 
@@ -25,17 +26,26 @@ class ObjectRecaller {
     Future<Result<RecallProgress>> future;
   };
 
+  struct VolumeRecall {
+    std::deque<MoveBatch> waiting_batches;  // StartBatches runs while there are any.
+    TimePoint last_request_time;
+    Status error;  // It is reported once.
+  };
+
   Task<> AnswerRequest(RecallObjectsRequest request, std::unique_ptr<Reply> reply);
   Task<Result<RecallProgress>> RecallObjects(RecallObjectsRequest request);
   Task<Result<std::vector<ObjectUsage>>> FindColdObjects(const RecallObjectsRequest& request);
-  Task<> MoveObjects(MoveBatch batch);
+  void AddBatch(VolumeId volume, MoveBatch batch);
+  Task<> StartBatches(VolumeId volume);
+  Task<> MoveObjects(VolumeId volume, MoveBatch batch, Semaphore::Permit permit);
+  void FinishBatch(const MoveBatch& batch);
 
   NodeContext context_;
   Shard& shard_;
   ClassMover& mover_;
   Archiver& archiver_;
   std::set<ObjectId> moving_objects_;
-  std::map<VolumeId, Status> errors_;  // Each is reported once.
+  std::map<VolumeId, VolumeRecall> recalls_;
   WaitQueue move_completed_;
   TaskGroup tasks_;
 };
