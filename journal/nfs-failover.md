@@ -31,3 +31,19 @@ fence, at the price of 60 s for a lost host, which is less than Ganesha's grace 
 With a grace period and a shared recovery directory, clients would reclaim their locks. But Rowan has no grace period: another host can lock, change and unlock the file in between, and the client
 would never know. `Graceless` refuses the reclaim, so Linux marks the lock as lost and fails the file's I/O. It also makes the new server usable at once. Linux's SMB client has no such rule:
 it locks again silently, which the manual states.
+
+## Rates
+
+`tools/benchmark.py nfs`. The guest is emulated, so its rates say nothing, and Debian's libnfs 4.0 cannot encode an NFS 4 write of 1 MiB. The client is therefore a small one in Python.
+
+The first runs read 213 to 246 MiB/s with one thread and 360 with eight, against 1,300 and 2,900 on the mount. I suspected the mount's read-ahead, but the CPU times showed two allocators:
+
+| Reading 200 MiB | CPU, ms | Page faults |
+|---|---|---|
+| The benchmark's client, which copied each reply several times | 550 | 147,000 |
+| With one buffer | 100 | 500 |
+| Ganesha, whose malloc maps each buffer of 1 MiB anew | 240, 260 | 51,400 |
+| With the unit's `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_` | 150, 120 | 6 |
+| The mount, for Ganesha; for a local reader | 280; 170 | 9,700; 600 |
+
+Without its attribute cache, Ganesha opens, examines and closes a file or its directory about ten times for each NFS open. That is the price of fresh answers, and halves the rate of small files.

@@ -38,7 +38,8 @@ def test_tarball_runs_the_demo(tmp_path, fuse):
     (prefix,) = tmp_path.glob("rowan-*")
     for path in ["sbin/mount.rowan", "lib/systemd/system/rowan@.service", "lib/sysctl.d/60-rowan.conf",
                  "lib/systemd/system/sysinit.target.wants/rowan-clock.service",
-                 "share/doc/rowan/libraries/libc6.copyright", "share/rowan/smb-rowan.conf", "share/rowan/alerts.yml"]:
+                 "share/doc/rowan/libraries/libc6.copyright", "share/rowan/smb-rowan.conf", "share/rowan/alerts.yml",
+                 "share/rowan/ganesha-rowan.conf", "share/rowan/rowan-failover"]:
         assert (prefix / path).is_file()
     assert r"rowan release publish" in run_command("zcat", prefix / "share/man/man1/rowan.1.gz")
     completion = 'source "$0"; COMP_WORDS=(rowan --json volume create --b); COMP_CWORD=4; _rowan; echo $COMPREPLY'

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from harness.network import Namespace
 
 DEPLOY_DIRECTORY = Path(__file__).resolve().parents[2] / "deploy"
 FAILOVER_SCRIPT = DEPLOY_DIRECTORY / "rowan-failover"
+UNIT_PATH = DEPLOY_DIRECTORY / "systemd/rowan-failover@.service"
 
 
 def configure_ganesha(directory: Path, address: str, name: str, path: Path) -> list[str]:
@@ -36,6 +38,7 @@ class FailoverService:
         self.log_path = directory / "failover-log"
         # A server must not register with this machine's own D-Bus.
         environment = {**os.environ, "DBUS_SYSTEM_BUS_ADDRESS": f"unix:path={directory}/no-bus"}
+        environment.update(re.findall(r"^Environment=(\w+)=(.*)", UNIT_PATH.read_text(), re.MULTILINE))
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
                 [*host.command_prefix, FAILOVER_SCRIPT, f"{address}/24", "eth0", *directories, "--",

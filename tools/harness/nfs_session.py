@@ -21,7 +21,7 @@ def pack_bytes(data: bytes) -> bytes:
     return pack_words(len(data)) + data + bytes(-len(data) % 4)
 
 
-def unpack_bytes(data: bytes) -> bytes:
+def unpack_bytes(data: memoryview) -> memoryview:
     return data[4:4 + int.from_bytes(data[:4], "big")]
 
 
@@ -29,41 +29,46 @@ class NfsSession:
     def __init__(self, address: str) -> None:
         self._socket = socket.create_connection((address, 2049))
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # Allocating a buffer for each message would cost more than the server's work.
+        self._buffer = memoryview(bytearray(MAX_MESSAGE_BYTES))
         self._call_ids, self._sequence_ids = itertools.count(1), itertools.count(1)
         reply = self._send_compound(pack_words(EXCHANGE_ID, 0, 0) + pack_bytes(os.urandom(8)) + pack_words(0, 0, 0))
-        self._client_id = reply[8:16]
+        self._client_id = bytes(reply[8:16])
         channel = pack_words(0, MAX_MESSAGE_BYTES, MAX_MESSAGE_BYTES, 4096, 16, 1, 0)
         reply = self._send_compound(pack_words(CREATE_SESSION) + reply[8:20] + pack_words(0) + channel * 2 +
                                     pack_words(0, 1, 0))
-        self._session_id = reply[8:24]
+        self._session_id = bytes(reply[8:24])
         self._call(pack_words(RECLAIM_COMPLETE, 0))
 
-    def _send_compound(self, *operations: bytes) -> bytes:
-        """Returns the results of `operations`."""
+    def _send_compound(self, *operations: bytes, payload: bytes = b"") -> memoryview:
+        """Returns the results of `operations`, which are valid until the next call. `payload` ends the last one."""
         credentials = pack_words(1) + pack_bytes(pack_words(0, 0, 0, 0, 0)) + pack_words(0, 0)
         message = b"".join([pack_words(next(self._call_ids), 0, 2, 100003, 4, 1), credentials,
                             pack_words(0, 1, len(operations)), *operations])
-        self._socket.sendall(pack_words(LAST_FRAGMENT | len(message)) + message)
-        reply, header = b"", 0
+        parts = [message, payload, bytes(-len(payload) % 4)]
+        size = sum(map(len, parts))
+        assert self._socket.sendmsg([pack_words(LAST_FRAGMENT | size), *parts]) == 4 + size
+        size = header = 0
         while not header & LAST_FRAGMENT:
             header = struct.unpack(">I", self._socket.recv(4, socket.MSG_WAITALL))[0]
-            reply += self._socket.recv(header & ~LAST_FRAGMENT, socket.MSG_WAITALL)
-        if any(reply[8:28]):
-            raise OSError(f"the server refused a request: {reply[:128].hex(' ', 4)}")
-        return reply[36:]
+            size += self._socket.recv_into(self._buffer[size:], header & ~LAST_FRAGMENT, socket.MSG_WAITALL)
+        if any(self._buffer[8:28]):
+            raise OSError(f"the server refused a request: {self._buffer[:min(size, 128)].hex(' ', 4)}")
+        return self._buffer[36:size]
 
-    def _call(self, *operations: bytes) -> bytes:
+    def _call(self, *operations: bytes, payload: bytes = b"") -> memoryview:
         sequence = pack_words(SEQUENCE) + self._session_id + pack_words(next(self._sequence_ids), 0, 0, 0)
-        return self._send_compound(sequence, *operations)[SEQUENCE_RESULT_BYTES:]
+        return self._send_compound(sequence, *operations, payload=payload)[SEQUENCE_RESULT_BYTES:]
 
-    def _call_on_file(self, handle: bytes, *operations: bytes) -> bytes:
+    def _call_on_file(self, handle: bytes, *operations: bytes, payload: bytes = b"") -> memoryview:
         """Returns the results, from the body of the first on."""
-        return self._call(pack_words(PUTFH) + pack_bytes(handle), *operations)[2 * EMPTY_RESULT_BYTES:]
+        reply = self._call(pack_words(PUTFH) + pack_bytes(handle), *operations, payload=payload)
+        return reply[2 * EMPTY_RESULT_BYTES:]
 
     def look_up_path(self, *names: str) -> bytes:
         lookups = [pack_words(LOOKUP) + pack_bytes(name.encode()) for name in names]
         reply = self._call(pack_words(PUTROOTFH), *lookups, pack_words(GETFH))
-        return unpack_bytes(reply[(len(names) + 2) * EMPTY_RESULT_BYTES:])
+        return bytes(unpack_bytes(reply[(len(names) + 2) * EMPTY_RESULT_BYTES:]))
 
     def open_file(self, directory: bytes, name: str, creates: bool) -> tuple[bytes, bytes]:
         """Returns the handle and the state id."""
@@ -71,17 +76,18 @@ class NfsSession:
         reply = self._call_on_file(directory, b"".join([
             pack_words(OPEN, 0, 2 if creates else 1, 0), self._client_id, pack_bytes(b"owner"), creation,
             pack_words(0), pack_bytes(name.encode())]), pack_words(GETFH))
-        return unpack_bytes(reply[reply.index(pack_words(GETFH, 0), 40) + EMPTY_RESULT_BYTES:]), reply[:16]
+        handle_offset = bytes(reply).index(pack_words(GETFH, 0), 40) + EMPTY_RESULT_BYTES
+        return bytes(unpack_bytes(reply[handle_offset:])), bytes(reply[:16])
 
     def write_range(self, file: tuple[bytes, bytes], offset: int, data: bytes) -> None:
         """The write is stable when this returns."""
-        reply = self._call_on_file(file[0], pack_words(WRITE) + file[1] + struct.pack(">QI", offset, 2) +
-                                   pack_bytes(data))
+        reply = self._call_on_file(file[0], pack_words(WRITE) + file[1] + struct.pack(">QII", offset, 2, len(data)),
+                                   payload=data)
         assert reply[:4] == pack_words(len(data))
 
     def read_range(self, file: tuple[bytes, bytes], offset: int, size: int) -> bytes:
         reply = self._call_on_file(file[0], pack_words(READ) + file[1] + struct.pack(">QI", offset, size))
-        return unpack_bytes(reply[4:])
+        return bytes(unpack_bytes(reply[4:]))
 
     def close_file(self, file: tuple[bytes, bytes]) -> None:
         self._call_on_file(file[0], pack_words(CLOSE, 0) + file[1])
