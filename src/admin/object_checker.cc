@@ -40,7 +40,7 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
       if (group.value() > admin_.topology().placement_groups.size()) ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
       report.class_bytes[std::string(GetClassDisplayName(GetStorageClass(admin_.topology(), group)))] += usage.size;
     }
-    admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), inspections));
+    InspectObjects(inspections);
     for (const Inspection& inspection : inspections) {
       report.damaged_copy_count += inspection.damaged_count;
       report.stored_count += inspection.expected_count;
@@ -76,6 +76,11 @@ void ObjectChecker::CountConclusive(std::vector<Inspection>& inspections, Volume
   });
 }
 
+void ObjectChecker::InspectObjects(std::vector<Inspection>& inspections) {
+  admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), inspections));
+  admin_.runtime().Run(inspector_.InspectBucketObjects(admin_.topology(), inspections));
+}
+
 Status ObjectChecker::ConfirmSuspects(const VolumeInfo& volume, std::vector<Inspection> suspects,
                                       VolumeCheckReport& report) {
   std::vector<PlacementGroup> inspected_groups;
@@ -83,7 +88,7 @@ Status ObjectChecker::ConfirmSuspects(const VolumeInfo& volume, std::vector<Insp
     if (count > 0) admin_.runtime().Run(admin_.runtime().Sleep(kConfirmationInterval));
     ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
     inspected_groups = admin_.topology().placement_groups;
-    admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), suspects));
+    InspectObjects(suspects);
     ROWAN_RETURN_IF_ERROR(RemoveUnreferenced(volume.group, suspects));
     // A shard that the volume has left refers to none of its objects either, and fails this request.
     ROWAN_RETURN_IF_ERROR(admin_.CallShard(ListVolumeObjectsRequest{volume.group, volume.id}));

@@ -49,6 +49,7 @@ class ObjectChecker {
  private:
   // Counts the inspections that need no confirmation in `report`, and removes them.
   static void CountConclusive(std::vector<Inspection>& inspections, VolumeCheckReport& report);
+  void InspectObjects(std::vector<Inspection>& inspections);
   Status ConfirmSuspects(const VolumeInfo& volume, std::vector<Inspection> suspects, VolumeCheckReport& report);
   // Adds the objects that are forwarded to one of `objects`, because files name those.
   Status AddForwardedObjects(const VolumeInfo& volume, std::set<ObjectId>& objects);

@@ -25,6 +25,7 @@ Command CreateRootCommand() {
   AddFsckCommand(root);
   AddGcCommand(root);
   AddNodeCommands(root);
+  AddStorageClassCommands(root);
   AddGatewayCommands(root);
   AddMaintenanceCommands(root);
   AddAccessCommands(root);

@@ -27,6 +27,7 @@ void AddReleaseCommands(Command& root);
 void AddServeCommand(Command& root);
 void AddSnapshotCommands(Command& root);
 void AddStatusCommand(Command& root);
+void AddStorageClassCommands(Command& root);
 void AddWarmCommand(Command& root);
 void AddTransactionCommands(Command& root);
 void AddTransferCommands(Command& root);

@@ -6,7 +6,10 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <charconv>
 #include <cstring>
+
+#include "base/checksum.h"
 
 namespace rowan {
 namespace {
@@ -66,6 +69,17 @@ std::optional<ObjectId> ParseS3Key(const S3Class& storage_class, PlacementGroupI
   }
   const ObjectId object{VolumeId(numbers[0]), Generation(numbers[1]), numbers[2], group};
   return FormatS3Key(storage_class, object) == key ? std::optional(object) : std::nullopt;
+}
+
+std::string FormatOwnerMarker(uint64_t token) {
+  return fmt::format("{} {}\n", token, ComputeChecksum(std::to_string(token)));
+}
+
+Result<uint64_t> ParseOwnerMarker(std::string_view marker) {
+  uint64_t token = 0;
+  std::from_chars(marker.begin(), marker.end(), token);
+  if (FormatOwnerMarker(token) != marker) return MakeError(ErrorCode::kCorrupt, "the owner marker is damaged");
+  return token;
 }
 
 SegmentCipher::SegmentCipher(std::string_view class_key, const ObjectId& object) {

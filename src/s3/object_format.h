@@ -40,6 +40,11 @@ std::string FormatS3Key(const S3Class& storage_class, const ObjectId& object);
 // Nothing unless FormatS3Key can return `key`.
 std::optional<ObjectId> ParseS3Key(const S3Class& storage_class, PlacementGroupId group, const std::string& key);
 
+// The content of the owner marker (store/s3/s3_ownership.h). Its checksum tells damage from another cluster's token.
+std::string FormatOwnerMarker(uint64_t token);
+// kCorrupt unless FormatOwnerMarker can return `marker`.
+Result<uint64_t> ParseOwnerMarker(std::string_view marker);
+
 class SegmentCipher {
  public:
   SegmentCipher(std::string_view class_key, const ObjectId& object);

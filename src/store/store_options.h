@@ -2,6 +2,7 @@
 
 #include "cluster/worker_balancer.h"
 #include "object_log/object_log.h"
+#include "s3/bucket_client.h"
 
 namespace rowan {
 
@@ -23,6 +24,9 @@ struct StoreOptions {
   Duration scrub_interval = 1h;
   // 0 derives it from the stored bytes and the speed of the disk.
   uint64_t scrub_bytes_per_second = 0;
+
+  // If set, it replaces the S3 client, which the simulator cannot run.
+  BucketClientFactory create_bucket_client;
 };
 
 }  // namespace rowan

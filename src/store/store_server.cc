@@ -12,6 +12,7 @@
 #include "store/host_service.h"
 #include "store/partition_dropper.h"
 #include "store/replicator.h"
+#include "store/s3/s3_service.h"
 #include "store/scrubber.h"
 #include "store_client/range_rewrite.h"
 
@@ -80,6 +81,7 @@ class StoreService {
           fmt::format("{} objects are corrupt and wait for an intact copy; check the disk", count));
     }
     replicator_.FillReport(report);
+    s3_.FillReport(report);
   }
 
   // The seal: the topology only advances, and a restarted store confirms it with the catalog, where each epoch is
@@ -271,6 +273,7 @@ class StoreService {
   HostService hosts_{context_};
   PayloadClient payload_{context_, kRewritePayloadOptions};
   Semaphore rewrite_buffer_space_{4 * kMaxObjectBytes};
+  S3Service s3_{context_, context_.options, payload_};
   TaskGroup tasks_;
 };
 

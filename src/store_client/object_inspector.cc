@@ -1,14 +1,18 @@
 #include "store_client/object_inspector.h"
 
 #include "payload/erasure_code.h"
-#include "payload/placement.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/store.h"
+#include "store_client/s3_proxy.h"
 
 namespace rowan {
 namespace {
 
 constexpr uint64_t kMaxVerifiedBytesPerRequest = 64 * kMiB;
 constexpr Duration kInspectionTimeout = 120s;
+constexpr size_t kMaxBucketInspectionCount = 32;
+constexpr size_t kMaxBucketVerificationCount = 4;
+constexpr size_t kStoresPerBucketInspection = 3;
 
 }  // namespace
 
@@ -18,8 +22,8 @@ Task<> ObjectInspector::InspectObjects(const Topology& topology, std::vector<Ins
     inspection = {inspection.usage};
     const PlacementGroup* group = FindPlacementGroup(topology, inspection.usage.object.placement.group());
     // A forwarded object needs nothing on the stores. Its target is inspected in its own right.
-    if (inspection.usage.forward) inspection.required_count = 0;
-    if (group == nullptr || inspection.usage.forward) continue;
+    if (inspection.usage.forward || (group != nullptr && group->is_bucket)) inspection.required_count = 0;
+    if (group == nullptr || inspection.required_count == 0) continue;
     inspection.expected_count = group->stores.size();
     inspection.required_count = group->data_fragment_count;
     for (size_t holder_index = 0; const NodeId store : ListHolders(*group)) {
@@ -34,6 +38,36 @@ Task<> ObjectInspector::InspectObjects(const Topology& topology, std::vector<Ins
     }
   }
   co_await tasks.Join();
+}
+
+Task<> ObjectInspector::InspectBucketObjects(const Topology& topology, std::vector<Inspection>& inspections) {
+  Semaphore permits(verifies_checksums_ ? kMaxBucketVerificationCount : kMaxBucketInspectionCount);
+  TaskGroup tasks;
+  for (Inspection& inspection : inspections) {
+    const ObjectId& object = inspection.usage.object;
+    if (!IsBucketGroup(topology, object.placement.group())) continue;
+    inspection = {inspection.usage, /*expected_count=*/1};
+    tasks.Spawn(InspectInBucket(fmt::format("class {}", GetStorageClass(topology, object.placement.group())),
+                                ListS3Proxies(topology, object, kStoresPerBucketInspection), inspection, permits));
+  }
+  co_await tasks.Join();
+}
+
+Task<> ObjectInspector::InspectInBucket(std::string description, std::vector<NodeInfo> stores, Inspection& inspection,
+                                        Semaphore& permits) {
+  const Semaphore::Permit permit = co_await permits.Acquire();
+  const InspectS3ObjectRequest request{inspection.usage.object, verifies_checksums_};
+  Result<CopyInfo> copy;
+  for (size_t index = 0; index < stores.size() && !copy.ok() && !store_failures_.contains(description); ++index) {
+    copy = co_await rpc_client_.Call(stores[index].address, request, kS3TransferTimeout, silence_timeout_);
+  }
+  if (!copy.ok()) {
+    store_failures_.try_emplace(description, copy.status());
+    inspection.unanswered.set(0);
+    co_return;
+  }
+  inspection.intact[0] = copy->state == CopyState::kPresent && copy->size == inspection.usage.size;
+  inspection.damaged_count = copy->state != CopyState::kMissing && !inspection.intact[0] ? 1 : 0;
 }
 
 Task<> ObjectInspector::InspectStore(NodeInfo store, std::vector<Item> items) {

@@ -9,6 +9,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/topology.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -36,7 +37,11 @@ class ObjectInspector {
   // Replaces the counts of each of `inspections`. It uses `topology` only until it first suspends.
   Task<> InspectObjects(const Topology& topology, std::vector<Inspection>& inspections);
 
-  // By store name. Such a store is not asked again.
+  // Likewise for those of `inspections` that are in a bucket, which InspectObjects counts as readable. It is separate
+  // because a bucket charges for each request. Call it afterwards.
+  Task<> InspectBucketObjects(const Topology& topology, std::vector<Inspection>& inspections);
+
+  // By store name, or for a bucket by its description. Such a store is not asked again.
   const std::map<std::string, Status>& store_failures() const { return store_failures_; }
 
  private:
@@ -47,6 +52,8 @@ class ObjectInspector {
   };
 
   Task<> InspectStore(NodeInfo store, std::vector<Item> items);
+  Task<> InspectInBucket(std::string description, std::vector<NodeInfo> stores, Inspection& inspection,
+                         Semaphore& permits);
 
   RpcClient& rpc_client_;
   const bool verifies_checksums_;

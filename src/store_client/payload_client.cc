@@ -37,6 +37,10 @@ struct PayloadClient::State {
     co_return Status();
   }
 
+  bool IsInBucket(const ObjectId& object) const {
+    return IsBucketGroup(context.cluster.topology(), object.placement.group());
+  }
+
   NodeContext context;
   const PayloadOptions options;
   StoreHealth health;
@@ -45,6 +49,7 @@ struct PayloadClient::State {
   ReplicaWriter writer;
   CachedReader cached_reader;
   ReadPlanner planner{context, options, health, reader};
+  S3Proxy s3{context, options, health};
 };
 
 PayloadClient::PayloadClient(NodeContext context, PayloadOptions options, std::shared_ptr<SharedBlockCache> cache)
@@ -91,6 +96,9 @@ std::optional<DirectReadPlan> PayloadClient::PlanRead(const std::string& client_
 }
 
 Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
+  if (state_->IsInBucket(request.target)) {
+    co_return co_await state_->s3.PutObject({std::move(request.sources), request.target});
+  }
   const NodeContext& context = state_->context;
   const std::vector<NodeId>& members =
       FindPlacementGroup(context.cluster.topology(), request.target.placement.group())->stores;
@@ -152,9 +160,14 @@ void PayloadClient::CacheObject(const ObjectId& object, const BufferList& data) 
   state_->cached_reader.CacheObject(object, data);
 }
 
-Task<Result<BufferList>> PayloadClient::ReadRange(ObjectRange range) { return state_->cached_reader.ReadRange(range); }
+Task<Result<BufferList>> PayloadClient::ReadRange(ObjectRange range) {
+  return state_->IsInBucket(range.object) ? state_->s3.ReadRange(range) : state_->cached_reader.ReadRange(range);
+}
 
 Task<Status> PayloadClient::DeleteObjects(std::vector<ObjectId> objects) {
+  std::vector<ObjectId> bucket_objects;
+  std::ranges::copy_if(objects, std::back_inserter(bucket_objects), std::bind_front(&State::IsInBucket, state_.get()));
+  if (!bucket_objects.empty()) co_await state_->s3.QueueDeletions(std::move(bucket_objects));
   std::map<NodeId, std::vector<ObjectId>> objects_by_store;
   std::map<PlacementGroupId, StoreList> holders_by_group;
   for (const ObjectId& object : objects) {

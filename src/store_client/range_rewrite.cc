@@ -8,13 +8,17 @@ size_t SumLengths(std::span<const ObjectRange> ranges) {
   return length;
 }
 
-Task<Status> RewriteRanges(PayloadClient& payload, RewriteRangesRequest request) {
-  // Mapping the ranges back to back makes their concatenation an ordinary read.
+ExtentMap MapConcatenation(std::span<const ObjectRange> ranges) {
   ExtentMap concatenation;
-  for (const ObjectRange& source : request.sources) {
-    concatenation.extents.push_back({concatenation.file_size, source});
-    concatenation.file_size += source.length;
+  for (const ObjectRange& range : ranges) {
+    concatenation.extents.push_back({concatenation.file_size, range});
+    concatenation.file_size += range.length;
   }
+  return concatenation;
+}
+
+Task<Status> RewriteRanges(PayloadClient& payload, RewriteRangesRequest request) {
+  const ExtentMap concatenation = MapConcatenation(request.sources);
   if (concatenation.file_size > kMaxObjectBytes) {
     co_return MakeError(ErrorCode::kTooLarge, "the sources have {} bytes; the limit is {}", concatenation.file_size,
                         kMaxObjectBytes);

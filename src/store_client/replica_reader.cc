@@ -1,10 +1,25 @@
 #include "store_client/replica_reader.h"
 
 #include "base/legacy_errors.h"
+#include "payload/storage_classes.h"
 #include "runtime/interruptible_task.h"
 #include "store_client/coded_read.h"
 
 namespace rowan {
+namespace {
+
+// True if the group is not of the default class, and the catalog thinks too few of its stores live for any read.
+bool IsColdGroupDown(const Topology& topology, PlacementGroupId id) {
+  const PlacementGroup* group = FindPlacementGroup(topology, id);
+  if (group == nullptr || group->storage_class.empty()) return false;
+  const auto is_live = [&](NodeId store) {
+    const NodeInfo* node = FindStore(topology, store);
+    return node != nullptr && node->is_live;
+  };
+  return std::ranges::count_if(ListHolders(*group), is_live) < group->data_fragment_count;
+}
+
+}  // namespace
 
 struct ReplicaReader::Attempt {
   ReadBlocksRequest request;
@@ -145,20 +160,34 @@ Task<Result<Buffer>> ReplicaReader::ReadForwarded(ReadBlocksRequest request) {
                           target.length, request.first_block);
     }
     const uint64_t length = std::min(uint64_t{request.block_count} * kChecksumBlockBytes, target.length - offset);
-    const auto first_block = static_cast<uint32_t>((target.offset + offset) / kChecksumBlockBytes);
-    const size_t skipped_size = (target.offset + offset) % kChecksumBlockBytes;
-    const auto block_count = static_cast<uint32_t>(CountBlocks(skipped_size + length));
-    const Result<Buffer> blocks =
-        co_await ReadObject({target.object, Epoch(), first_block, block_count}, /*is_forward_target=*/true);
-    error = blocks.status();
-    if (!blocks.ok()) continue;
-    const Buffer data = StripChecksums(blocks->view());
-    if (data.size() < skipped_size + length) {
-      co_return MakeError(ErrorCode::kCorrupt, "object {} is truncated", target.object);
-    }
+    const Result<BufferList> data = co_await ReadTarget(
+        {target.object, static_cast<uint32_t>(target.offset + offset), static_cast<uint32_t>(length)});
+    error = data.status();
+    if (!data.ok()) continue;
     ++context_.runtime.metrics().GetValue("payload_forwarded_reads_total");
-    co_return EncodeBlocks(request.object, data.Slice(skipped_size, length), request.first_block);
+    co_return EncodeBlocks(request.object, *data, request.first_block);
   }
+}
+
+Task<Result<BufferList>> ReplicaReader::ReadTarget(ObjectRange range) {
+  if (IsBucketGroup(context_.cluster.topology(), range.object.placement.group())) {
+    co_return co_await s3_.ReadRange(range);
+  }
+  const auto first_block = static_cast<uint32_t>(range.offset / kChecksumBlockBytes);
+  const size_t skipped_size = range.offset % kChecksumBlockBytes;
+  const auto block_count = static_cast<uint32_t>(CountBlocks(skipped_size + range.length));
+  const Result<Buffer> blocks =
+      co_await ReadObject({range.object, Epoch(), first_block, block_count}, /*is_forward_target=*/true);
+  if (blocks.code() == ErrorCode::kUnavailable && !IsDataLost(blocks.status()) &&
+      IsColdGroupDown(context_.cluster.topology(), range.object.placement.group())) {
+    co_return MakeError(ErrorCode::kUnavailable, ErrorCause::kColdClassDown, "{}", blocks.status());
+  }
+  ROWAN_CO_RETURN_IF_ERROR(blocks);
+  const Buffer data = StripChecksums(blocks->view());
+  if (data.size() < skipped_size + range.length) {
+    co_return MakeError(ErrorCode::kCorrupt, "object {} is truncated", range.object);
+  }
+  co_return BufferList(data.Slice(skipped_size, range.length));
 }
 
 Task<> ReplicaReader::ReadForwardedCopy(Attempt& attempt) {

@@ -6,6 +6,7 @@
 #include "rpc/schema/store.h"
 #include "store_client/forward_directory.h"
 #include "store_client/hedge_policy.h"
+#include "store_client/s3_proxy.h"
 
 namespace rowan {
 
@@ -31,6 +32,8 @@ class ReplicaReader {
   Task<Result<Buffer>> ReadStoredOrForwarded(Read& read);
   // kNotFound if the object has no forward.
   Task<Result<Buffer>> ReadForwarded(ReadBlocksRequest request);
+  // The bytes of `range` of a forward's target.
+  Task<Result<BufferList>> ReadTarget(ObjectRange range);
   Task<> ReadForwardedCopy(Attempt& attempt);
   StoreList OrderStores(const PlacementGroup& group, const ObjectId& object);
   // The store that can answer all of `request`, which this changes to name its fragment; NodeId() if there is none.
@@ -52,6 +55,7 @@ class ReplicaReader {
   StoreHealth& health_;
   HedgePolicy hedges_;
   ForwardDirectory forwards_{context_};
+  S3Proxy s3_{context_, options_, health_};
   // The reads that wait for their first call alone, oldest first.
   internal::IntrusiveList<Waiter> first_call_waiters_;
   WaitQueue first_call_started_;

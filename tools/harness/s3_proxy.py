@@ -2,7 +2,9 @@
 
 import contextlib
 import http.client
+import socket
 import socketserver
+import ssl
 import threading
 import time
 from collections.abc import Callable
@@ -66,8 +68,15 @@ class S3Proxy(socketserver.ThreadingTCPServer):
         self.url = f"http://127.0.0.1:{self.server_address[1]}"
         self.fault: Fault | None = None
         self.round_trip_seconds = 0.0
+        self.tls_context: ssl.SSLContext | None = None
         self.uplink, self.downlink = Link(), Link()
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def get_request(self) -> tuple[socket.socket, object]:
+        connection, address = super().get_request()
+        if self.tls_context:
+            connection = self.tls_context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+        return connection, address
 
     def close(self) -> None:
         self.shutdown()

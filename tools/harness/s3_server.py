@@ -141,3 +141,8 @@ class S3Server:
                 sizes[entry.findtext("{*}Key", "")] = int(entry.findtext("{*}Size", ""))
             if page.findtext("{*}IsTruncated") != "true":
                 return sizes
+
+
+def write_credentials(path: Path, secret_access_key: str = SECRET_ACCESS_KEY) -> Path:
+    path.write_text(f"[default]\naws_access_key_id = {ACCESS_KEY_ID}\naws_secret_access_key = {secret_access_key}\n")
+    return path

@@ -6,6 +6,7 @@
 #include "catalog/releases/publish_policy.h"
 #include "catalog/service/audit_log.h"
 #include "catalog/service/publisher_rights.h"
+#include "catalog/service/s3_handlers.h"
 #include "catalog/status/cluster_status.h"
 #include "catalog/status/maintenance_check.h"
 #include "catalog/volumes/name_reuse.h"
@@ -26,6 +27,9 @@ auto MakeCommand(const DrainNodeRequest& request) { return ConvertFields<DrainNo
 auto MakeCommand(const RemoveNodeRequest& request) { return ConvertFields<RemoveNodeCommand>(request); }
 auto MakeCommand(const SetMaintenanceRequest& request) { return ConvertFields<SetMaintenanceCommand>(request); }
 auto MakeCommand(const SetSiteChannelsRequest& request) { return ConvertFields<SetSiteChannelsCommand>(request); }
+auto MakeCommand(const AddS3ClassRequest& request) { return ConvertFields<AddS3ClassCommand>(request); }
+auto MakeCommand(const SetS3AccessRequest& request) { return ConvertFields<SetS3AccessCommand>(request); }
+auto MakeCommand(const RemoveS3ClassRequest& request) { return ConvertFields<RemoveS3ClassCommand>(request); }
 auto MakeCommand(const SetGrantRequest& request) { return ConvertFields<SetGrantCommand>(request); }
 auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<RemoveGrantCommand>(request); }
 auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
@@ -426,6 +430,8 @@ void AdminHandlers::RegisterHandlers() {
   register_mutations
       .operator()<DeleteVolumeRequest, MoveVolumeRequest, SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest,
                   SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
+  register_mutations.operator()<AddS3ClassRequest, SetS3AccessRequest, RemoveS3ClassRequest>();
+  RegisterS3Handlers(replica_);
   server.Register<GetCatalogRevisionRequest>(
       [this](const PeerIdentity&, GetCatalogRevisionRequest) -> Task<Result<uint64_t>> {
         ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());

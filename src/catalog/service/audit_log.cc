@@ -56,6 +56,18 @@ std::string DescribeRequest(const RestoreVolumeRequest& request) {
                      request.new_name.empty() ? request.name : request.new_name);
 }
 
+std::string DescribeRequest(const AddS3ClassRequest& request) {
+  return fmt::format("add storage class {:?} at {:?}", request.storage_class.name, request.storage_class.access.url);
+}
+
+std::string DescribeRequest(const SetS3AccessRequest& request) {
+  return fmt::format("set the access to storage class {:?} at {:?}", request.class_name, request.access.url);
+}
+
+std::string DescribeRequest(const RemoveS3ClassRequest& request) {
+  return fmt::format("remove storage class {:?}", request.class_name);
+}
+
 std::string DescribeRequest(const SetGrantRequest& request) {
   const Grant& grant = request.grant;
   return fmt::format("grant {:?} {} access to {} {:?}{}{}{}", grant.client_name, grant.is_writable ? "write" : "read",

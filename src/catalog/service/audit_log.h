@@ -7,6 +7,7 @@
 #include "rpc/schema/clone.h"
 #include "rpc/schema/maintenance.h"
 #include "rpc/schema/release_admin.h"
+#include "rpc/schema/s3.h"
 #include "rpc/schema/site_channels.h"
 #include "rpc/schema/storage_class.h"
 
@@ -24,6 +25,9 @@ std::string DescribeRequest(const SetRedundancyRequest& request);
 std::string DescribeRequest(const SetColdPolicyRequest& request);
 std::string DescribeRequest(const MoveVolumeRequest& request);
 std::string DescribeRequest(const RestoreVolumeRequest& request);
+std::string DescribeRequest(const AddS3ClassRequest& request);
+std::string DescribeRequest(const SetS3AccessRequest& request);
+std::string DescribeRequest(const RemoveS3ClassRequest& request);
 std::string DescribeRequest(const SetGrantRequest& request);
 std::string DescribeRequest(const RemoveGrantRequest& request);
 std::string DescribeRequest(const RevokeCertificateRequest& request);

@@ -283,16 +283,40 @@ struct SetSiteChannelsCommand {
   std::vector<std::string> channels;
 };
 
-using CatalogCommand =
-    std::variant<ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand,
-                 RemoveGrantCommand, RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand,
-                 RestoreVolumeCommand, FinishVolumeCreationCommand, BeginVolumePurgeCommand, FinishVolumePurgeCommand,
-                 PublishReleaseCommand, RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand,
-                 DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
-                 RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
-                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
-                 ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand,
-                 SetSiteChannelsCommand, SetColdPolicyCommand>;
+struct AddS3ClassCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  S3Class storage_class;
+};
+
+struct SetS3AccessCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string class_name;
+  S3Access access;
+};
+
+struct RemoveS3ClassCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string class_name;
+};
+
+struct RotateOwnerTokenCommand {
+  using Format = LogEntryFormat;
+  PlacementGroupId placement_group;
+  uint64_t newest_token = 0;
+};
+
+using CatalogCommand = std::variant<
+    ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand, RemoveGrantCommand,
+    RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand, RestoreVolumeCommand,
+    FinishVolumeCreationCommand, BeginVolumePurgeCommand, FinishVolumePurgeCommand, PublishReleaseCommand,
+    RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand, DeleteChannelCommand, AbandonAttemptCommand,
+    FinishAttemptCommand, ActivateReleaseCommand, RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand,
+    MoveVolumeCommand, FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
+    ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand, SetSiteChannelsCommand,
+    SetColdPolicyCommand, AddS3ClassCommand, SetS3AccessCommand, RemoveS3ClassCommand, RotateOwnerTokenCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -334,6 +358,12 @@ Status ApplyCommand(ApplyContext& context, const SetSiteChannelsCommand& command
 // Returns the site with `name`.
 Result<NodeId> ValidateSiteChannels(const Topology& topology, const std::string& name,
                                     const std::vector<std::string>& channels);
+
+// s3_commands.cc
+Status ApplyCommand(ApplyContext& context, const AddS3ClassCommand& command);
+Status ApplyCommand(ApplyContext& context, const SetS3AccessCommand& command);
+Status ApplyCommand(ApplyContext& context, const RemoveS3ClassCommand& command);
+Status ApplyCommand(ApplyContext& context, const RotateOwnerTokenCommand& command);
 
 // access_commands.cc
 Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command);

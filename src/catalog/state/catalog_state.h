@@ -10,6 +10,7 @@
 
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/release_admin.h"
+#include "rpc/schema/s3.h"
 
 namespace rowan {
 
@@ -198,6 +199,7 @@ struct CatalogState {
   std::map<NodeId, WallTime> maintenance_end_times;
   // Of the stores that have stopped cleanly, until their next heartbeat. Feature version 5.
   std::map<NodeId, WallTime> store_stop_times;
+  S3Classes s3_classes;  // Feature version 5. It has secrets.
 };
 
 }  // namespace rowan

@@ -25,6 +25,8 @@ std::string GetSubject(const Command& command) {
     return fmt::format("client {}", command.grant.client_name);
   } else if constexpr (requires { command.client_name; }) {
     return fmt::format("client {}", command.client_name);
+  } else if constexpr (requires { command.class_name; }) {
+    return fmt::format("storage class {}", command.class_name);
   } else if constexpr (requires { command.channel; }) {
     return fmt::format("channel {}", command.channel);
   } else if constexpr (requires { command.name; }) {

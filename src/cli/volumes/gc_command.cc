@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_client.h"
+#include "admin/s3_calls.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "rpc/schema/shard_admin.h"
@@ -35,6 +35,10 @@ class GarbageCollection {
     co_await tasks.Join();
     for (const auto& [id, node] : admin_.topology().nodes) {
       if (node.kind == NodeKind::kStore && node.state != NodeState::kRemoved) tasks.Spawn(CollectStore(node));
+    }
+    for (PlacementGroupId id; const PlacementGroup& group : admin_.topology().placement_groups) {
+      ++id;
+      if (group.is_bucket && !group.is_closed) tasks.Spawn(CollectBucket(id));
     }
     co_await tasks.Join();
     progress_line_.Update("");
@@ -90,6 +94,16 @@ class GarbageCollection {
     store_totals_.deleted_object_count += report->deleted_object_count;
     store_totals_.reclaimed_bytes += report->reclaimed_bytes;
     progress_line_.Update(FormatTotals());
+  }
+
+  Task<> CollectBucket(PlacementGroupId group) {
+    const Result<S3SweepReport> report = co_await CallS3Proxy(admin_, SweepS3ClassRequest{group}, timeout_);
+    if (!report.ok()) {
+      problems_.push_back(report.status().ToString());
+      co_return;
+    }
+    store_totals_.deleted_object_count += report->deleted_object_count;
+    store_totals_.reclaimed_bytes += report->deleted_bytes;
   }
 
   AdminClient& admin_;

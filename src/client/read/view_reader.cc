@@ -388,6 +388,8 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
       if (NeedsFloorSave(response->GetChangeVersion())) ROWAN_CO_RETURN_IF_ERROR(co_await SaveFloor());
       co_return response;
     }
+    // The host's other reads would wait behind it.
+    if (error.cause == ErrorCause::kColdClassDown) transfer.Release();
     if (!co_await attempts.PrepareRetry(error)) co_return error;
   }
 }

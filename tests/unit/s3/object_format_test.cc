@@ -57,6 +57,14 @@ TEST_F(ObjectFormatTest, ConvertsSizes) {
   EXPECT_EQ(GetDecryptedSize(kEncryptedSegmentBytes + kSegmentOverheadBytes), 0);
 }
 
+TEST_F(ObjectFormatTest, TakesNoDamagedMarkerForAnotherToken) {
+  std::string marker = FormatOwnerMarker(42);
+  EXPECT_EQ(*ParseOwnerMarker(marker), 42);
+  marker[1] = '3';
+  EXPECT_EQ(ParseOwnerMarker(marker).code(), ErrorCode::kCorrupt);
+  EXPECT_EQ(ParseOwnerMarker("").code(), ErrorCode::kCorrupt);
+}
+
 TEST_F(ObjectFormatTest, ParsesOnlyTheKeysOfItsOwnClass) {
   const S3Class storage_class{.directory_id = 0x12};
   EXPECT_EQ(FormatS3Key(storage_class, kObject), "rowan-0000000000000012/abc-5-11");

@@ -1,0 +1,197 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/s3_calls.h"
+#include "cli/commands.h"
+#include "cli/common/output.h"
+#include "payload/storage_classes.h"
+#include "rpc/schema/catalog_admin.h"
+#include "runtime/local_files.h"
+#include "s3/object_format.h"
+#include "s3/s3_settings.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxCredentialsBytes = 64 * kKiB;
+constexpr size_t kMaxCaBytes = 512 * kKiB;
+constexpr Duration kProbeTimeout = 90s;
+constexpr Duration kSweepTimeout = 10min;
+
+struct AccessArguments {
+  std::string name;
+  std::string url;
+  std::string credentials_path;
+  std::string region;
+  std::string ca_path;
+
+  void Declare(Command& command) {
+    command.AddParameter("CLASS", name, "The class");
+    command.AddParameter("--s3 URL", url, "The bucket, as https://HOST[:PORT]/BUCKET[/PREFIX]");
+    command.AddParameter("--credentials FILE", credentials_path, "An AWS credentials file with one profile");
+    command.AddParameter("--region REGION", region, "Default: that of an Amazon URL, or us-east-1");
+    command.AddParameter("--ca FILE", ca_path,
+                         "The PEM certificates to trust, instead of those of the stores' machines");
+  }
+
+  bool IsEmpty() const { return url.empty() && credentials_path.empty() && region.empty() && ca_path.empty(); }
+
+  // Changes only what has been given.
+  Status UpdateAccess(S3Access& access) const {
+    if (!url.empty()) {
+      ROWAN_ASSIGN_OR_RETURN(const S3Url parsed, ParseS3Url(url));
+      access.url = url;
+      access.region = parsed.region;
+    }
+    if (!region.empty()) {
+      ROWAN_RETURN_IF_ERROR(ValidateS3Region(region));
+      access.region = region;
+    }
+    if (!ca_path.empty()) {
+      ROWAN_ASSIGN_OR_RETURN(access.ca_certificates, ReadLocalFile(ca_path, kMaxCaBytes));
+    }
+    if (credentials_path.empty()) return {};
+    ROWAN_ASSIGN_OR_RETURN(const std::string text, ReadLocalFile(credentials_path, kMaxCredentialsBytes));
+    const Result<S3Credentials> credentials = ParseS3Credentials(text);
+    if (!credentials.ok()) return MakeError(credentials.code(), "{}: {}", credentials_path, credentials.status());
+    access.credentials = *credentials;
+    return {};
+  }
+};
+
+struct SetArguments {
+  AccessArguments access;
+  bool takes_over = false;
+
+  void Declare(Command& command) {
+    access.Declare(command);
+    command.AddFlag("--take-over", takes_over, "Own the bucket, instead of the cluster that this one is a backup of");
+  }
+};
+
+struct RemoveArguments {
+  std::string name;
+
+  void Declare(Command& command) { command.AddParameter("CLASS", name, "The class"); }
+};
+
+Result<S3Classes> FetchS3Classes(AdminClient& admin) {
+  if (!admin.topology().HasFeatureVersion(kFeatureVersion5)) return S3Classes();
+  return admin.CallCatalog(GetS3ClassesRequest());
+}
+
+Result<std::pair<PlacementGroupId, S3Class>> FetchS3Class(AdminClient& admin, const std::string& name) {
+  ROWAN_ASSIGN_OR_RETURN(const S3Classes classes, FetchS3Classes(admin));
+  for (const auto& [group, storage_class] : classes) {
+    if (storage_class.name == name && !storage_class.is_removed) return std::pair(group, storage_class);
+  }
+  return MakeError(ErrorCode::kNotFound, "no storage class named {:?} is a bucket", name);
+}
+
+Status ProbeBucket(AdminClient& admin, const ProbeS3ClassRequest& request) {
+  const Result<Empty> result = admin.runtime().Run(CallS3Proxy(admin, request, kProbeTimeout));
+  if (result.ok()) return {};
+  return MakeError(result.code(), "the stores cannot use {}: {}", request.storage_class.access.url, result.status());
+}
+
+// Without the secrets.
+Json DescribeBucket(const S3Class& storage_class) {
+  return {{"name", storage_class.name},
+          {"kind", "s3"},
+          {"url", storage_class.access.url},
+          {"region", storage_class.access.region},
+          {"directory", GetS3Directory(storage_class)}};
+}
+
+Status RunAdd(const GlobalOptions& options, const AccessArguments& arguments) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("storage class", arguments.name));
+  if (arguments.url.empty() || arguments.credentials_path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "give --s3 and --credentials; a class of stores begins with `rowan node add store NAME --set "
+                     "store.class={}`",
+                     arguments.name);
+  }
+  S3Class storage_class{arguments.name};
+  ROWAN_RETURN_IF_ERROR(arguments.UpdateAccess(storage_class.access));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion5, "a storage class"));
+  // The catalog checks this again, but by then the probe has left its marker in the bucket.
+  ROWAN_RETURN_IF_ERROR(CheckNewClassName(admin->topology(), arguments.name));
+  storage_class.directory_id = admin->runtime().GetRandom();
+  storage_class.encryption_key = CreateEncryptionKey();
+  storage_class.owner_tokens = {admin->runtime().GetRandom() | 1};
+  ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class, /*is_new=*/true}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(AddS3ClassRequest{admin->CreateRequestId(), storage_class}));
+  PrintResult(options, DescribeBucket(storage_class),
+              fmt::format("Added class {0}. Move a volume there with `rowan volume set NAME --cold-class {0}`.",
+                          arguments.name));
+  return {};
+}
+
+Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
+  if (arguments.access.IsEmpty() && !arguments.takes_over) {
+    return MakeError(ErrorCode::kInvalidArgument, "give --credentials, --s3, --region, --ca or --take-over");
+  }
+  const std::string& name = arguments.access.name;
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(auto entry, FetchS3Class(*admin, name));
+  S3Class& storage_class = entry.second;
+  const std::string previous_url = storage_class.access.url;
+  ROWAN_RETURN_IF_ERROR(arguments.access.UpdateAccess(storage_class.access));
+  // Only the marker shows that another URL has the class's objects.
+  if (storage_class.access.url != previous_url) ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class}));
+  ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class, /*is_new=*/false, arguments.takes_over}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetS3AccessRequest{admin->CreateRequestId(), name, storage_class.access}));
+  PrintResult(options, DescribeBucket(storage_class), fmt::format("Changed class {}.", name));
+  return {};
+}
+
+Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto entry, FetchS3Class(*admin, arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const S3SweepReport report,
+                         admin->runtime().Run(CallS3Proxy(*admin, SweepS3ClassRequest{entry.first}, kSweepTimeout)));
+  if (report.remaining_object_count > 0) {
+    return MakeError(ErrorCode::kNotEmpty,
+                     "class {} still has {} objects ({}); recall or purge their volumes, and run `rowan gc`",
+                     arguments.name, report.remaining_object_count, FormatSize(report.remaining_bytes));
+  }
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RemoveS3ClassRequest{admin->CreateRequestId(), arguments.name}));
+  PrintResult(options, DescribeBucket(entry.second),
+              fmt::format("Removed class {}. You can revoke its credentials, and delete {}owner from the bucket.",
+                          arguments.name, GetS3Directory(entry.second)));
+  return {};
+}
+
+Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const S3Classes buckets, FetchS3Classes(*admin));
+  Json classes = Json::array();
+  Table table{{"CLASS", "KIND", "LOCATION"}};
+  for (const std::string& name : ListStoreClasses(admin->topology())) {
+    const auto store_count = std::ranges::count_if(admin->topology().nodes, [&](const auto& entry) {
+      return IsStoreOfClass(entry.second, name) && entry.second.state != NodeState::kRemoved;
+    });
+    classes.push_back({{"name", GetClassDisplayName(name)}, {"kind", "stores"}, {"store_count", store_count}});
+    table.push_back({std::string(GetClassDisplayName(name)), "stores", fmt::format("{} stores", store_count)});
+  }
+  for (const auto& [group, storage_class] : buckets) {
+    if (storage_class.is_removed) continue;
+    classes.push_back(DescribeBucket(storage_class));
+    table.push_back({storage_class.name, "s3", storage_class.access.url});
+  }
+  PrintResult(options, classes, FormatTable(table));
+  return {};
+}
+
+}  // namespace
+
+void AddStorageClassCommands(Command& root) {
+  Command& group = root.AddGroup("storage-class", "Manage the classes that cold data moves to");
+  group.AddCommand("add", "Add an S3 bucket as a class", RunAdd);
+  group.AddCommand("set", "Replace the credentials or the address of a bucket", RunSet);
+  group.AddCommand("remove", "Remove a bucket that has no data", RunRemove);
+  group.AddCommand("list", "List the classes", RunList);
+}
+
+}  // namespace rowan

@@ -1,0 +1,224 @@
+"""A real S3 server as a storage class, behind a proxy that injects faults."""
+
+import itertools
+import random
+import ssl
+import subprocess
+import threading
+
+import pytest
+
+from harness import wait_until
+from harness.node_metrics import fetch_metrics
+from harness.s3_proxy import Response, S3Proxy, create_error
+from harness.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, S3Server, write_credentials
+
+MIB = 1 << 20
+PLAINTEXT_MARK = b"the hero dies in the last reel"
+LISTING_PAGE_SIZE = 1000
+MOVE_TIMEOUT = 300
+METRICS_OPTIONS = ("--set", "http_address=127.0.0.1:0")
+
+
+@pytest.fixture(scope="module")
+def server():
+    server = S3Server()
+    try:
+        server.start()
+        yield server
+    finally:
+        server.destroy()
+
+
+@pytest.fixture
+def proxy(server):
+    proxy = S3Proxy(server.port)
+    yield proxy
+    proxy.close()
+
+
+def flip_bit(response):
+    body = bytearray(response.body)
+    body[len(body) // 2] ^= 1
+    return Response(response.status, response.headers, bytes(body))
+
+
+def lose_response(request):
+    request.forward()
+
+
+def inject_faults(proxy):
+    """Two of each five requests of one method fail, beginning with the first."""
+    forward = [lambda request: request.forward()] * 3
+    faults = {
+        "PUT": [lose_response, lambda _: Response(200, {}, b""), *forward],
+        "GET": [lambda request: flip_bit(request.forward()), lambda _: create_error(503, "SlowDown"), *forward,
+                lambda _: None, lambda _: create_error(500, "InternalError"), *forward],
+        "DELETE": [lambda _: create_error(503, "SlowDown"), lose_response, *forward]}
+    cycles = {method: itertools.cycle(method_faults) for method, method_faults in faults.items()}
+    proxy.fault = lambda request: next(cycles[request.method])(request) if request.is_for_object else request.forward()
+
+
+def list_data_objects(server, bucket, prefix):
+    objects = server.list_objects(bucket).items()
+    return {key: size for key, size in objects if key.startswith(prefix) and not key.endswith("/owner")}
+
+
+def wait_until_archived(cluster):
+    wait_until(lambda: cluster.try_json("volume", "show", "show").get("class_bytes", {"default": 1})["default"] == 0,
+               "the volume is in the bucket", MOVE_TIMEOUT)
+
+
+def wait_for_problem(cluster, text):
+    wait_until(lambda: text in cluster.run("status", check=False).stdout, f"the status says {text!r}", MOVE_TIMEOUT)
+
+
+def restart_nodes(cluster, *names):
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.start_node(name)
+
+
+def assert_files(directory, contents):
+    assert sorted(path.name for path in directory.iterdir()) == sorted(contents)
+    for name, content in contents.items():
+        is_equal = (directory / name).read_bytes() == content
+        assert is_equal, f"{directory / name} differs"
+
+
+def assert_no_secrets(cluster, *secrets):
+    status = cluster.try_json("status")
+    metrics = fetch_metrics({node["name"]: node["http_address"] for node in status["nodes"]})
+    assert any("store_s3_requests_total" in node_metrics for node_metrics in metrics.values())
+    text = str([cluster.read_logs(), status, metrics, cluster.run_json("storage-class", "list")])
+    assert not [secret for secret in (ACCESS_KEY_ID, SECRET_ACCESS_KEY, *secrets) if secret in text]
+
+
+@pytest.mark.long_running
+def test_show_is_archived_under_faults_rendered_and_recalled(create_cluster, fuse, server, proxy, tmp_path):
+    cluster = create_cluster("--stores", 5, "--gateways", 1, "--sites", 1, *METRICS_OPTIONS)
+    bucket = server.create_bucket()
+    server.send_request("PUT", f"/{bucket}/studio/rowan-0000000000000001/1-1-1", body=b"of another cluster")
+    added = cluster.run_json("storage-class", "add", "archive", "--s3", f"{proxy.url}/{bucket}/studio",
+                             "--credentials", write_credentials(tmp_path / "credentials"))
+    prefix = f"studio/{added['directory']}"
+    generator = random.Random(1)
+    sizes = [generator.randrange(1, 100_000) for _ in range(200)] + [20 * MIB + 1, 50 * MIB - 1]
+    snapshot = {f"frame.{index}": PLAINTEXT_MARK + generator.randbytes(size) for index, size in enumerate(sizes)}
+    live = {**snapshot, "frame.0": b"retake"}
+    cluster.run("volume", "create", "show")
+    writer = cluster.mount("show")
+    for name, content in snapshot.items():
+        (writer.path / name).write_bytes(content)
+    cluster.run("snapshot", "create", "show", "final")
+    (writer.path / "frame.0").write_bytes(live["frame.0"])
+    writer.stop()
+
+    # The first put is still in flight when its store and its shard's leader die, and it applies afterwards.
+    is_put_pending, are_nodes_restarted = threading.Event(), threading.Event()
+
+    def delay_put(request):
+        if request.method == "PUT" and request.is_for_object:
+            is_put_pending.set()
+            are_nodes_restarted.wait()
+        return request.forward()
+
+    proxy.fault = delay_put
+    cluster.run("volume", "set", "show", "--cold-class", "archive", "--cold-after", 0)
+    assert is_put_pending.wait(MOVE_TIMEOUT)
+    inject_faults(proxy)
+    restart_nodes(cluster, cluster.get_leader("show"), *cluster.list_nodes("store"))
+    are_nodes_restarted.set()
+    wait_until_archived(cluster)
+
+    def has_no_garbage():
+        cluster.run("gc", check=False)
+        return sum(list_data_objects(server, bucket, prefix).values()) < sum(sizes) + MIB
+
+    wait_until(has_no_garbage, "the failed puts are deleted", MOVE_TIMEOUT)
+    objects = list_data_objects(server, bucket, prefix)
+    assert sum(objects.values()) / len(objects) > 32 * MIB
+    assert not any(PLAINTEXT_MARK in server.send_request("GET", f"/{bucket}/{key}") for key in objects)
+
+    restart_nodes(cluster, "gateway-0")
+    cluster.run("release", "publish", "farm", "show", timeout=MOVE_TIMEOUT)
+    assert_files(cluster.mount_release("farm").path / "current/show", live)
+    assert_files(cluster.mount("show").path, live)
+    assert_files(cluster.mount("show@final").path, snapshot)
+    assert "still has" in cluster.run("storage-class", "remove", "archive", check=False).stderr
+
+    cluster.run("volume", "set", "show", "--cold-class", "none")
+    cluster.run("volume", "recall", "show", timeout=MOVE_TIMEOUT)
+    wait_until(lambda: not list_data_objects(server, bucket, prefix), "the bucket is empty", MOVE_TIMEOUT)
+    cluster.run("storage-class", "remove", "archive")
+    assert set(server.list_objects(bucket)) == {f"{prefix}owner", "studio/rowan-0000000000000001/1-1-1"}
+    restart_nodes(cluster, "gateway-0")
+    assert_files(cluster.mount("show").path, live)
+    assert_files(cluster.mount("show@final").path, snapshot)
+    assert_no_secrets(cluster)
+
+
+def enable_tls(proxy, directory):
+    """Returns the proxy's new URL, and its certificate."""
+    certificate, key = directory / "certificate.pem", directory / "key.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=bucket", "-addext",
+                    "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key], check=True)
+    proxy.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    proxy.tls_context.load_cert_chain(certificate, key)
+    return proxy.url.replace("http", "https"), certificate
+
+
+def test_commands_name_what_is_wrong_with_a_bucket(create_cluster, fuse, server, proxy, tmp_path, monkeypatch):
+    # The proxy takes no CONNECT, so a store that used this variable would fail.
+    monkeypatch.setenv("https_proxy", proxy.url)
+    monkeypatch.delenv("no_proxy", raising=False)
+    monkeypatch.delenv("NO_PROXY", raising=False)
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, *METRICS_OPTIONS)
+    bucket, (url, certificate) = server.create_bucket(), enable_tls(proxy, tmp_path)
+    credentials = write_credentials(tmp_path / "credentials")
+    new_credentials = write_credentials(tmp_path / "new-credentials", "another-secret")
+
+    def add_class(bucket_name, *options):
+        return cluster.run("storage-class", "add", "archive", "--s3", f"{url}/{bucket_name}", *options, check=False)
+
+    assert "certificate" in add_class(bucket, "--credentials", credentials).stderr
+    assert "SignatureDoesNotMatch" in add_class(bucket, "--credentials", new_credentials, "--ca", certificate).stderr
+    assert "the bucket does not exist" in add_class("other", "--credentials", credentials, "--ca", certificate).stderr
+    assert add_class(bucket, "--credentials", credentials, "--ca", certificate).returncode == 0
+    prefix = cluster.run_json("storage-class", "list")[1]["directory"]
+
+    content = random.Random(1).randbytes(MIB)
+    cluster.run("volume", "create", "show")
+    path = cluster.mount("show").path / "frame"
+    path.write_bytes(content)
+    quota = ["--quota-scope=bucket", f"--bucket={bucket}"]
+    server.run_tool("radosgw-admin", "quota", "set", *quota, f"--max-size={MIB // 2}")
+    server.run_tool("radosgw-admin", "quota", "enable", *quota)
+    cluster.run("volume", "set", "show", "--cold-class", "archive", "--cold-after", 0)
+    wait_for_problem(cluster, "the bucket is full")
+    server.run_tool("radosgw-admin", "quota", "disable", *quota)
+    wait_until_archived(cluster)
+    [key] = list_data_objects(server, bucket, prefix)
+
+    # No volume has these ids, and they take a second page of the listing.
+    for index in range(1, LISTING_PAGE_SIZE + 1):
+        server.send_request("PUT", f"/{bucket}/{prefix}1-1-{index:x}", body=b"orphan")
+    cluster.run("gc")
+    assert list(list_data_objects(server, bucket, prefix)) == [key]
+
+    server.run_tool("radosgw-admin", "key", "create", "--uid=rowan", f"--access-key={ACCESS_KEY_ID}",
+                    "--secret=another-secret")
+    try:
+        wait_for_problem(cluster, "does not accept the credentials")
+        cluster.run("storage-class", "set", "archive", "--credentials", new_credentials)
+        cluster.run("fsck")
+    finally:
+        server.run_tool("radosgw-admin", "key", "create", "--uid=rowan", f"--access-key={ACCESS_KEY_ID}",
+                        f"--secret={SECRET_ACCESS_KEY}")
+    cluster.run("storage-class", "set", "archive", "--credentials", credentials)
+
+    stored = server.send_request("GET", f"/{bucket}/{key}")
+    server.send_request("PUT", f"/{bucket}/{key}", body=flip_bit(Response(200, {}, stored)).body)
+    damage = cluster.run("fsck", check=False)
+    assert damage.returncode != 0 and "/frame" in damage.stdout
+    assert_no_secrets(cluster, "another-secret")
