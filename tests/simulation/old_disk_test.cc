@@ -106,23 +106,40 @@ TEST_F(OldDiskTest, PausedLeaderDoesNotCommitWhatTheOldDiskHasLost) {
   EXPECT_THAT(Read(MountVolume({.preferred_server = "gateway-1"}), file_), IsOkAndHolds(2));
 }
 
-TEST_F(OldDiskTest, OneGatewayExposesOldDisksOfAllMetaServers) {
-  StartCluster();
-  writer_ = &MountVolume({.preferred_server = "gateway-0"});
-  file_ = CreateWrittenFile(*writer_, "frame");
-  const std::vector<std::string> meta_names = cluster_->ListNodes(NodeKind::kMeta);
-  for (const std::string& name : meta_names) {
-    GetHost(name).Kill();
-    GetHost(name).SaveDiskImage();
+class AllOldDisksTest : public OldDiskTest {
+ protected:
+  // Saves the disk of each meta server, and then writes through gateway-0.
+  void SetUp() override {
+    StartCluster();
+    writer_ = &MountVolume({.preferred_server = "gateway-0"});
+    file_ = CreateWrittenFile(*writer_, "frame");
+    const std::vector<std::string> meta_names = cluster_->ListNodes(NodeKind::kMeta);
+    for (const std::string& name : meta_names) {
+      GetHost(name).Kill();
+      GetHost(name).SaveDiskImage();
+    }
+    for (const std::string& name : meta_names) cluster_->StartNode(name);
+    ASSERT_THAT(Write(2), IsOk());
   }
-  for (const std::string& name : meta_names) cluster_->StartNode(name);
-  ASSERT_THAT(Write(2), IsOk());
-  for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) GetHost(name).Kill();
-  for (const std::string& name : meta_names) {
-    GetHost(name).Kill();
-    GetHost(name).RestoreDiskImage();
-    cluster_->StartNode(name);
+  void RollBackWithoutStores() {
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) GetHost(name).Kill();
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) {
+      GetHost(name).Kill();
+      GetHost(name).RestoreDiskImage();
+      cluster_->StartNode(name);
+    }
   }
+};
+
+TEST_F(AllOldDisksTest, GatewayOfTheCommitExposesThem) {
+  RollBackWithoutStores();
+  EXPECT_FALSE(DoesShardAnswer());
+}
+
+TEST_F(AllOldDisksTest, AnotherGatewayExposesThemAfterAHeartbeat) {
+  cluster_->RunFor(3s);
+  GetHost("gateway-0").Kill();
+  RollBackWithoutStores();
   EXPECT_FALSE(DoesShardAnswer());
 }
 
