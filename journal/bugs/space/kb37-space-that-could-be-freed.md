@@ -13,3 +13,5 @@
   repair. Data that survives two lost failure domains matters more than space, so it was undone.
 - **Expected failure:** `test_release_does_not_keep_garbage_if_compaction_was_delayed`, in which a store is down during
   the publish. More garbage than 2 s can compact stays too.
+- **Since 0.5** nothing is purged automatically: `rowan status` names the deleted snapshots, and the first test is now
+  `test_full_stores_keep_a_deleted_snapshot_until_it_is_purged`.

@@ -9,3 +9,5 @@
 **Fix.** The background purge needs the fill of every active store.
 
 **Test.** `test_outage_beside_a_full_disk_purges_no_snapshot`.
+
+**Since 0.5** nothing is purged automatically, so that test is gone. `test_full_stores_keep_a_deleted_snapshot_until_it_is_purged` checks it.

@@ -9,3 +9,5 @@
 **Fix.** It skips volumes whose snapshots keep no bytes of their own, and logs each purge with its volume.
 
 **Test.** `test_full_stores_keep_a_deleted_snapshot_without_data_of_its_own`.
+
+**Since 0.5** nothing is purged automatically, so that test is gone. `test_full_stores_keep_a_deleted_snapshot_until_it_is_purged` checks it.
