@@ -8,10 +8,12 @@ namespace rowan {
 
 class GatewayAdmission final : public StoreAdmission {
  public:
-  using StoreAdmission::StoreAdmission;
+  explicit GatewayAdmission(NodeContext context) : StoreAdmission(context) { context.rpc_client.EnableWritePacing(); }
 
   std::optional<Classification> ClassifyRequest(uint16_t method_id, const Buffer& request) override;
   ResourceLoad GetLoad(uint64_t request_class, Lane lane) override;
+  // The hosts' packets share the queues of those to the stores.
+  Duration GetWriteInterval(TimePoint now) const override { return context_.rpc_client.GetWriteInterval(now); }
 
  private:
   enum class PayloadPath : uint8_t { kNone, kThroughGateway, kUpload };

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/buffer.h"
+#include "base/units.h"
 
 namespace rowan {
 
@@ -34,6 +35,8 @@ class AdmissionPolicy {
     return std::nullopt;
   }
   virtual ResourceLoad GetLoad(uint64_t request_class, Lane lane) = 0;
+  // The least time between two writes of a host's link, in either direction.
+  virtual Duration GetWriteInterval(TimePoint /*now*/) const { return {}; }
 };
 
 }  // namespace rowan

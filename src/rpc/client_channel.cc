@@ -303,6 +303,8 @@ Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
   unsampled_server_time_.reset();
   server_queueing_delay_ = {};
   server_utilization_percent_ = 0;
+  requested_write_interval_ = {};
+  pacing_ping_time_.reset();
   last_receive_time_ = runtime_.Now();
   has_unanswered_frames_ = has_unanswered_ping_ = false;
   link->RequestWrite(Lane::kShort);
@@ -359,6 +361,13 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   if (&link != active_link_) return;
   std::vector<QueuedRequest>& queue = GetQueue(lane);
   const uint8_t load_level = queue.empty() ? 0 : runtime_.GetLoadLevel();
+  if (UsesWritePacer() && lane == Lane::kShort && !queue.empty()) {
+    const TimePoint now = runtime_.Now();
+    if (context_.write_pacer.RecordWrite(queue.size(), now) && !pacing_ping_time_) {
+      pacing_ping_time_ = now;
+      link.Send({.type = FrameType::kPing});
+    }
+  }
   for (const auto& [request, call, is_one_way] : queue) {
     const bool is_permitted = identity_error_.ok() || request.method.kind == MethodKind::kDiscovery;
     if (call != nullptr && !is_permitted) CompleteCall(*call, identity_error_);
@@ -383,12 +392,18 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   if (queue.capacity() > kMaxRetainedQueueCapacity) queue.shrink_to_fit();
 }
 
+Duration ClientChannel::GetWriteInterval(TimePoint now) const {
+  return UsesWritePacer() ? context_.write_pacer.GetInterval(now) : requested_write_interval_;
+}
+
 Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
   const FrameHeader header = frame.header;
   if (&link == active_link_) {
     unsampled_server_time_ = header.time;
     server_queueing_delay_ = header.server_load.queueing_delay_ms * 1ms;
     server_utilization_percent_ = header.server_load.utilization_percent;
+    requested_write_interval_ =
+        std::min<Duration>(header.server_load.write_interval_ms * 1ms, WritePacer::kMaxInterval);
   }
   switch (header.type) {
     case FrameType::kResponse:
@@ -408,6 +423,10 @@ Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
       if (&link == active_link_) reconnect_request_.Set({});
       return {};
     case FrameType::kPong:
+      if (pacing_ping_time_ && lane == Lane::kShort) {
+        context_.write_pacer.RecordQueueingDelay(runtime_.Now() - *pacing_ping_time_ - round_trip_time_);
+        pacing_ping_time_.reset();
+      }
       RecordProgress(slow_request_detectors_[static_cast<size_t>(lane)], header.call_id);
       return {};
     default:

@@ -17,6 +17,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/server_clock.h"
 #include "rpc/slow_link.h"
+#include "rpc/write_pacer.h"
 
 namespace rowan {
 
@@ -32,6 +33,8 @@ struct ClientContext {
   BulkPacer pacer{runtime};
   // See RpcClient::GetLastStallTime. The addresses have no route key.
   absl::flat_hash_map<Address, TimePoint> stall_times;
+  bool paces_writes = false;
+  WritePacer write_pacer;
 };
 
 class ClientChannel final : private Link::Owner {
@@ -97,6 +100,9 @@ class ClientChannel final : private Link::Owner {
   void CloseLink(LinkIterator link, const Status& cause);
 
   void PrepareWrite(Link& link, Lane lane) override;
+  Duration GetWriteInterval(TimePoint now) const override;
+  // Links to Raft groups carry batches already.
+  bool UsesWritePacer() const { return context_.paces_writes && route_key_ == 0; }
   void HandleInput(Link& link, Lane lane, bool is_inside_frame) override;
   Status HandleFrame(Link& link, Lane lane, Frame frame) override;
 
@@ -153,7 +159,10 @@ class ClientChannel final : private Link::Owner {
   // From the latest frame; see FrameHeader.
   std::optional<uint32_t> unsampled_server_time_;
   Duration server_queueing_delay_{};
-  uint16_t server_utilization_percent_ = 0;
+  uint8_t server_utilization_percent_ = 0;
+  Duration requested_write_interval_{};
+  // Of the unanswered ping for the WritePacer.
+  std::optional<TimePoint> pacing_ping_time_;
 
   TimePoint last_receive_time_;
   // Both describe what was sent since bytes last arrived.

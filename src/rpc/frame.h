@@ -25,7 +25,10 @@ struct ServerLoad {
   // a host the wait for admission.
   uint16_t queueing_delay_ms;
   // QueueMeter::GetUtilization. It is 0 for hosts.
-  uint16_t utilization_percent;
+  uint8_t utilization_percent;
+  // The least time that a host should leave between two writes (rpc/write_pacer.h). It is 0 for servers, because those
+  // of wire version 4 read it as a part of the utilization.
+  uint8_t write_interval_ms;
 };
 
 struct FrameHeader {

@@ -22,6 +22,7 @@ class FrameStream {
   size_t GetUnsentBytes() const { return queued_frames_.size() + flushing_bytes_; }
   // How long the Flush in progress has taken; zero if there is none.
   Duration GetFlushDuration(TimePoint now) const { return flushing_bytes_ > 0 ? now - flush_start_time_ : Duration(); }
+  TimePoint flush_start_time() const { return flush_start_time_; }
   // Writes all queued frames. Frames may be queued meanwhile, for the next call.
   Task<Status> Flush();
 

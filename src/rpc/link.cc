@@ -82,6 +82,14 @@ Task<Status> Link::WriteFrames(Lane lane) {
   Stream& stream = GetStream(lane);
   while (true) {
     while (!stream.is_write_requested) co_await stream.write_requested.Wait();
+    // The last write's time stands in for the present, which saves a reading of the clock.
+    const TimePoint last_write_time = stream.frames.flush_start_time();
+    if (const Duration interval = lane == Lane::kShort ? owner_.GetWriteInterval(last_write_time) : Duration();
+        interval > Duration::zero()) {
+      // The links of one millisecond share a wake-up.
+      const TimePoint write_time = std::chrono::round<std::chrono::milliseconds>(last_write_time + interval);
+      if (const TimePoint now = runtime_.Now(); now < write_time) co_await runtime_.Sleep(write_time - now);
+    }
     co_await runtime_.WaitForEndOfTurn();
     if (has_failed()) co_return {};
     owner_.PrepareWrite(*this, lane);

@@ -25,6 +25,8 @@ class Link {
    public:
     // The connection that carries `lane` is about to write. Frames that are sent now join that write.
     virtual void PrepareWrite(Link& /*link*/, Lane /*lane*/) {}
+    // The least time between the starts of two writes of the primary connection.
+    virtual Duration GetWriteInterval(TimePoint /*now*/) const { return {}; }
     virtual void HandleWriteCompletion() {}
     // Bytes have arrived, and the complete frames among them have been handled.
     virtual void HandleInput(Link& link, Lane lane, bool is_inside_frame) = 0;

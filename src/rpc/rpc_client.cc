@@ -81,6 +81,10 @@ void RpcClient::TolerateSlowLink() {
 
 bool RpcClient::IsCongested() const { return state_->context.IsCongested(); }
 
+void RpcClient::EnableWritePacing() { state_->context.paces_writes = true; }
+
+Duration RpcClient::GetWriteInterval(TimePoint now) const { return state_->context.write_pacer.GetInterval(now); }
+
 void RpcClient::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
   state_->context.peers = std::move(peers);
   for (ClientChannel& channel : state_->channels) channel.RecheckIdentity();

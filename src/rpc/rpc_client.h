@@ -68,6 +68,11 @@ class RpcClient {
   // As in CongestionMonitor. Always false without TolerateSlowLink.
   bool IsCongested() const;
 
+  // For a gateway: while its packets queue, links without a route key wait between their writes (rpc/write_pacer.h).
+  void EnableWritePacing();
+  // That wait; always zero without EnableWritePacing.
+  Duration GetWriteInterval(TimePoint now) const;
+
   // Applies to open links too (I16). Until the first call, any server of the cluster is accepted at any address.
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
   const PeerDirectory& peer_directory() const;

@@ -221,6 +221,11 @@ void ServerChannel::PrepareWrite(Link& /*link*/, Lane lane) {
   if (lane == Lane::kShort) backlog_taken_.NotifyAll();
 }
 
+Duration ServerChannel::GetWriteInterval(TimePoint now) const {
+  const bool is_paced = context_.admission_policy && peer().role != Role::kServer;
+  return is_paced ? context_.admission_policy->GetWriteInterval(now) : Duration();
+}
+
 void ServerChannel::HandleWriteCompletion() {
   UpdateUnsentBytes();
   if (!backlog_taken_.empty()) silence_ = {};
@@ -389,7 +394,8 @@ FrameHeader ServerChannel::MakeHeader(FrameType type) const {
   if (peer().role == Role::kServer) delay += context_.queue_meter.GetQueueingDelay(now) + link_->GetSendDelay(now);
   const bool reads_utilization = peer().role == Role::kServer;
   const ServerLoad load{static_cast<uint16_t>(std::min<int64_t>(delay / 1ms, UINT16_MAX)),
-                        static_cast<uint16_t>(reads_utilization ? 100 * context_.queue_meter.GetUtilization(now) : 0)};
+                        static_cast<uint8_t>(reads_utilization ? 100 * context_.queue_meter.GetUtilization(now) : 0),
+                        static_cast<uint8_t>(GetWriteInterval(now) / 1ms)};
   return {.type = type, .time = ConvertToFrameTime(now), .server_load = load};
 }
 

@@ -135,6 +135,7 @@ class ServerChannel final : public internal::ListHook, private Link::Owner {
   };
 
   void PrepareWrite(Link& link, Lane lane) override;
+  Duration GetWriteInterval(TimePoint now) const override;
   void HandleWriteCompletion() override;
   void HandleInput(Link& link, Lane lane, bool is_inside_frame) override;
   bool CanHandleFrame(const FrameHeader& header) const override;
