@@ -86,6 +86,30 @@ TEST_F(GatewayChoiceTest, BusyVolumeSpreadsBeyondItsHomeGateways) {
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
 }
 
+TEST_F(GatewayChoiceTest, BacklogOfAnOutageLeavesTheFirstGatewayThatReturns) {
+  StartCluster({.gateway_count = 4, .configure = [](NodeConfig& config) { config.gateway.max_request_count = 16; }});
+  const std::vector<SimulatedClient*> clients = MountVolumes(24);
+  const InodeId file = CreateWrittenFile(*clients.front(), "frame");
+  cluster_->simulator().SetNetworkLatency(30ms);
+  const std::vector<std::string> gateways = cluster_->ListNodes(NodeKind::kGateway);
+  for (const std::string& name : gateways) GetHost(name).Kill();
+  std::vector<Future<Result<DataRanges>>> answers;
+  // A search for data is never leased.
+  for (size_t index = 0; index < 400 * clients.size(); ++index) {
+    answers.push_back(Start(clients[index % clients.size()]->reader().RunQuery(FindDataQuery{file, {index, 1}})));
+  }
+  cluster_->StartNode("gateway-0");
+  cluster_->RunFor(2s);
+  for (const std::string& name : std::span(gateways).subspan(1)) cluster_->StartNode(name);
+  const TimePoint start_time = cluster_->runtime().Now();
+  const size_t backlog_size = answers.size() - std::ranges::count_if(answers, &Future<Result<DataRanges>>::is_set);
+  ASSERT_GT(backlog_size, answers.size() / 2);
+  const uint64_t initial_count = cluster_->GetMetric("gateway_queries_total", "gateway-0");
+  for (const auto& answer : answers) ASSERT_THAT(Run(answer.Get()), IsOk());
+  RecordProperty("drain_milliseconds", (cluster_->runtime().Now() - start_time) / 1ms);
+  EXPECT_LT(cluster_->GetMetric("gateway_queries_total", "gateway-0") - initial_count, backlog_size / 2);
+}
+
 TEST_F(GatewayChoiceTest, CommitsOfManyGatewaysShareTheMessagesToFollowers) {
   StartCluster({.gateway_count = 32});
   std::vector<SimulatedClient*> clients;

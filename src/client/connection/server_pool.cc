@@ -50,6 +50,9 @@ constexpr Duration kMaxRepeatedStallInterval = 10s;
 // If all servers are overloaded, each is the slower one at times, and every move repeats the requests in progress.
 constexpr Duration kMinSlowMoveInterval = 2s;
 constexpr Duration kMinSuspectedSilence = 2 * RpcClientOptions::kPingInterval;
+// Requests wait this long for admission only behind a backlog; an election is shorter.
+constexpr Duration kMinBacklogDelay = 1200ms;
+constexpr int kBacklogDelayFactor = 8;
 
 struct RetainedServers {
   std::vector<Endpoint> servers;
@@ -303,6 +306,9 @@ void ServerPool::SuspectServer(const Address& address) {
   if (!options_.allows_failover) return;
   suspected_address_ = address;
   if (slowness_check_.size() == 0) slowness_check_.Spawn(CheckSuspectedServers());
+  if (backlog_check_.size() == 0 && address == current_address_ && options_.kind == NodeKind::kGateway) {
+    backlog_check_.Spawn(LeaveServerIfBacklogged());
+  }
   // A congested link loses packets to every server.
   if (loss_test_.size() == 0 && address == current_address_ && !rpc_client_.IsCongested() && DetectRepeatedStall()) {
     loss_test_.Spawn(LeaveServerIfLosingPackets(address));
@@ -344,13 +350,37 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
     co_return;
   }
   LogInfo("leaving {}, which answers much more slowly than {}", address, alternative);
-  if (address == current_address_) {
-    const TimePoint now = runtime().Now();
-    if (now > next_slow_move_time_ + kAvoidanceDuration) slow_move_interval_ = {};
-    slow_move_interval_ = std::clamp<Duration>(4 * slow_move_interval_, kMinSlowMoveInterval, kAvoidanceDuration);
-    next_slow_move_time_ = now + slow_move_interval_;
-  }
+  if (address == current_address_) DelayNextSlowMove();
   LeaveServer(address, alternative);
+}
+
+// The hosts of an outage all reach the first gateway that returns. Advice moves no request that has been sent, and
+// gateways that have just failed requests get none.
+Task<> ServerPool::LeaveServerIfBacklogged() {
+  const Address address = current_address_;
+  const auto has_backlog = [&] {
+    return address == current_address_ && rpc_client_.GetQueueingDelay(address) >= kMinBacklogDelay;
+  };
+  // Hosts leave one by one, and rarely look for another gateway if all have a backlog.
+  for (Backoff backoff(runtime(), 200ms, 16s); has_backlog() && servers_.size() > 1; co_await backoff.Wait()) {
+    const Address candidate = servers_[runtime().GetRandomBelow(servers_.size())].address;
+    // In an outage every gateway has failed this client, which then says nothing about one of them.
+    const bool is_eligible = candidate != address && (!IsAvoided(candidate) || IsAvoided(address));
+    if (!is_eligible || runtime().Now() < next_slow_move_time_) continue;
+    if (co_await MeasureResponseTime(rpc_client_, candidate) >= kProbeTimeout || !has_backlog()) continue;
+    if (kBacklogDelayFactor * rpc_client_.GetQueueingDelay(candidate) >= rpc_client_.GetQueueingDelay(address))
+      continue;
+    LogInfo("leaving {}, which has a backlog while {} has none", address, candidate);
+    DelayNextSlowMove();
+    co_return LeaveServer(address, candidate);
+  }
+}
+
+void ServerPool::DelayNextSlowMove() {
+  const TimePoint now = runtime().Now();
+  if (now > next_slow_move_time_ + kAvoidanceDuration) slow_move_interval_ = {};
+  slow_move_interval_ = std::clamp<Duration>(4 * slow_move_interval_, kMinSlowMoveInterval, kAvoidanceDuration);
+  next_slow_move_time_ = now + slow_move_interval_;
 }
 
 // Unlike LeaveServerIfSlow, this does not back off: overload before a failure must not delay its detection. A request

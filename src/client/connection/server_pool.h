@@ -156,6 +156,8 @@ class ServerPool {
   bool DetectRepeatedStall();
   Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
+  Task<> LeaveServerIfBacklogged();
+  void DelayNextSlowMove();
   Task<> LeaveSiteIfSilent(Address address);
   void LeaveServer(const Address& address, const Address& alternative);
   Task<> LeaveServerIfLosingPackets(Address address);
@@ -204,6 +206,7 @@ class ServerPool {
   TaskGroup failover_search_;
   TaskGroup replacement_search_;
   TaskGroup slowness_check_;
+  TaskGroup backlog_check_;
   TaskGroup silent_site_check_;
   TaskGroup loss_test_;
   TaskGroup balancing_;
