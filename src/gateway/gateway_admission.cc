@@ -11,6 +11,9 @@ namespace {
 
 // Batches need a queue to fill, so lower values cost throughput.
 constexpr Duration kToleratedLeaderDelay = 8ms;
+// While packets queue, a request waits for a validation's batch, a link's write and two round trips, each of which
+// takes about a write interval. A limit that ignored them would shrink the batches that end the queue.
+constexpr int kTransitTimePerWriteInterval = 4;
 // A request class is a shard's id, followed by this many bits for the PayloadPath.
 constexpr int kPathBitCount = 8;
 
@@ -57,6 +60,7 @@ ResourceLoad GatewayAdmission::GetLoad(uint64_t request_class, Lane lane) {
       std::max(load.pressure, ConvertToSeconds(shard.GetQueueingDelay()) / ConvertToSeconds(kToleratedLeaderDelay));
   if (lane == Lane::kShort) {
     load.utilization = std::max({load.utilization, shard.GetLeaderUtilization(), context_.rpc_server.GetUtilization()});
+    load.transit_time = kTransitTimePerWriteInterval * context_.rpc_client.GetWriteInterval(context_.runtime.Now());
   }
   return load;
 }

@@ -12,8 +12,8 @@ class GatewayAdmission final : public StoreAdmission {
 
   std::optional<Classification> ClassifyRequest(uint16_t method_id, const Buffer& request) override;
   ResourceLoad GetLoad(uint64_t request_class, Lane lane) override;
-  // The hosts' packets share the queues of those to the stores.
-  Duration GetWriteInterval(TimePoint now) const override { return context_.rpc_client.GetWriteInterval(now); }
+  // The hosts' packets share the queues of those to the stores. But their links are fewer, and delay a request twice.
+  Duration GetWriteInterval(TimePoint now) const override { return context_.rpc_client.GetWriteInterval(now) / 2; }
 
  private:
   enum class PayloadPath : uint8_t { kNone, kThroughGateway, kUpload };

@@ -18,6 +18,8 @@ struct ResourceLoad {
   double pressure = 0;
   // From 0 to 1.
   double utilization = 0;
+  // The part of a request's latency that is no wait for that resource. A lower limit would not shorten it.
+  Duration transit_time{};
 };
 
 class AdmissionPolicy {

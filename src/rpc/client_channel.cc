@@ -363,7 +363,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   const uint8_t load_level = queue.empty() ? 0 : runtime_.GetLoadLevel();
   if (UsesWritePacer() && lane == Lane::kShort && !queue.empty()) {
     const TimePoint now = runtime_.Now();
-    if (context_.write_pacer.RecordWrite(queue.size(), now) && !pacing_ping_time_) {
+    if (context_.write_pacer.RecordWrite(runtime_, queue.size(), now) && !pacing_ping_time_) {
       pacing_ping_time_ = now;
       link.Send({.type = FrameType::kPing});
     }
@@ -424,7 +424,8 @@ Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
       return {};
     case FrameType::kPong:
       if (pacing_ping_time_ && lane == Lane::kShort) {
-        context_.write_pacer.RecordQueueingDelay(runtime_.Now() - *pacing_ping_time_ - round_trip_time_);
+        context_.write_pacer.RecordQueueingDelay(runtime_.Now() - *pacing_ping_time_ - round_trip_time_ -
+                                                 server_queueing_delay_);
         pacing_ping_time_.reset();
       }
       RecordProgress(slow_request_detectors_[static_cast<size_t>(lane)], header.call_id);

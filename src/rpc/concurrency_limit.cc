@@ -52,11 +52,11 @@ void ConcurrencyLimit::Release(const Ticket& ticket, TimePoint now) {
 
 TimePoint ConcurrencyLimit::GetIntervalEndTime() const { return interval_.start_time + kInterval; }
 
-size_t ConcurrencyLimit::ComputeUsefulLimit(double utilization) const {
+size_t ConcurrencyLimit::ComputeUsefulLimit(const ResourceLoad& load) const {
   // The utilization grows at most in proportion to the limit. Above kMaxUtilization it hides most of the excess.
-  const double headroom = kMaxUtilization / std::max(utilization, kMinUtilization);
+  const double headroom = kMaxUtilization / std::max(load.utilization, kMinUtilization);
   const double limit = static_cast<double>(limit_) * std::min(headroom, headroom * headroom);
-  const double saturated_limit = peak_throughput_ * ConvertToSeconds(kSaturatedBacklog);
+  const double saturated_limit = peak_throughput_ * ConvertToSeconds(kSaturatedBacklog + load.transit_time);
   return std::max(bounds_.initial_limit, static_cast<size_t>(std::max(limit, saturated_limit)));
 }
 
@@ -90,8 +90,9 @@ void ConcurrencyLimit::FinishInterval(TimePoint now) {
     limit -= std::min(limit, static_cast<size_t>(active_cost * (1 - factor)));
   }
   // Stalled requests do not cause the utilization.
-  if (!is_stalled) limit = std::min(limit, ComputeUsefulLimit(load.utilization));
-  const auto sustained_limit = static_cast<size_t>(peak_throughput_ * ConvertToSeconds(kMinBacklog));
+  if (!is_stalled) limit = std::min(limit, ComputeUsefulLimit(load));
+  const auto sustained_limit =
+      static_cast<size_t>(peak_throughput_ * ConvertToSeconds(kMinBacklog + load.transit_time));
   limit_ = std::clamp(std::max(limit, sustained_limit), bounds_.min_limit, bounds_.max_limit);
 }
 

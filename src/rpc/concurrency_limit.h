@@ -55,8 +55,8 @@ class ConcurrencyLimit {
     int64_t completed_count = 0;
   };
 
-  // The limit above which more requests would only wait, if the current one causes `utilization`.
-  size_t ComputeUsefulLimit(double utilization) const;
+  // The limit above which more requests would only wait, if the current one causes `load`.
+  size_t ComputeUsefulLimit(const ResourceLoad& load) const;
   void FinishInterval(TimePoint now);
 
   const Bounds bounds_;

@@ -88,7 +88,10 @@ Task<Status> Link::WriteFrames(Lane lane) {
         interval > Duration::zero()) {
       // The links of one millisecond share a wake-up.
       const TimePoint write_time = std::chrono::round<std::chrono::milliseconds>(last_write_time + interval);
-      if (const TimePoint now = runtime_.Now(); now < write_time) co_await runtime_.Sleep(write_time - now);
+      if (const TimePoint now = runtime_.Now(); now < write_time) {
+        ++runtime_.metrics().GetValue("rpc_paced_writes_total");
+        co_await runtime_.Sleep(write_time - now);
+      }
     }
     co_await runtime_.WaitForEndOfTurn();
     if (has_failed()) co_return {};

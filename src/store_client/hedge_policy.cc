@@ -3,8 +3,12 @@
 namespace rowan {
 
 bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_time, size_t read_count) {
-  health_.RecordLateRead(store);
   const TimePoint now = context_.runtime.Now();
+  // The request may have waited for its link's next write, and a store is silent between the replies to two writes.
+  const Duration write_interval = context_.rpc_client.GetWriteInterval(now);
+  if (write_interval > Duration::zero() && now - start_time < options_.min_hedge_delay + write_interval) return false;
+  wait_time -= write_interval;
+  health_.RecordLateRead(store);
   const bool is_late = now - start_time >= options_.max_hedge_delay;
   const bool is_silent = health_.IsSilentSince(store, now - options_.max_hedge_delay);
   // Stores count as overdue well before a call is exempt, so that the first overloaded one is not taken for faulty.

@@ -43,7 +43,7 @@ TEST_F(WritePacingTest, BusyClientWaitsOnlyWhileItsPacketsQueue) {
   EXPECT_GE(client_write_count_, 3990);
   simulator_.SetNetworkLatency(10ms);
   for (int count = 0; count < 2; ++count) RunCalls(250us);
-  EXPECT_LT(client_write_count_, 400);
+  EXPECT_LT(client_write_count_, 200);
   simulator_.SetNetworkLatency(50us);
   for (int count = 0; count < 10; ++count) RunCalls(250us);
   EXPECT_GE(client_write_count_, 3990);
