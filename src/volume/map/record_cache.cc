@@ -144,6 +144,15 @@ void RecordCache::Invalidate(const Key& key) {
   if (const CacheEntry* entry = FindInIndex(key)) RemoveFromIndex(*entry);
 }
 
+void RecordCache::Discard(const Key& key) {
+  CacheEntry* entry = FindInIndex(key);
+  if (entry == nullptr) return;
+  RemoveFromIndex(*entry);
+  entry->FreeValue();
+  entry->was_used_ = false;
+  UpdateCharge(*entry);
+}
+
 void RecordCache::RemoveFromIndex(const CacheEntry& entry) {
   const size_t hash = HashKey(entry.key);
   index_.GetPartition(hash).Erase(hash, entry);

@@ -32,6 +32,7 @@ class CacheEntry {
 
   virtual void EncodePayload(Encoder& encoder) const = 0;
   virtual size_t EstimateBytes() const = 0;
+  virtual void FreeValue() = 0;
 
   uint32_t charged_bytes_ = 0;
   uint32_t dirty_index_ = kClean;
@@ -59,6 +60,7 @@ class Cached final : public CacheEntry {
     if constexpr (requires { value.EstimateHeapBytes(); }) return sizeof(*this) + value.EstimateHeapBytes();
     return sizeof(*this);
   }
+  void FreeValue() override { value = T(); }
 };
 
 class RecordCache {
@@ -121,6 +123,8 @@ class RecordCache {
   // change of the stored record from which the entry `key` was read.
   void UpdateCharge(CacheEntry& entry);
   void Invalidate(const Key& key);
+  // As Invalidate, but no reference to the entry may be in use, and it must be clean. Its successor reuses its memory.
+  void Discard(const Key& key);
 
   // Flushes and evicts everything, after the store has been changed directly.
   void Clear() {

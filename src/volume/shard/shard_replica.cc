@@ -71,7 +71,7 @@ bool ShardReplica::HandleUpdate(std::string_view key) {
 
 void ShardReplica::DropOutdatedRecords() {
   shard_->cache.Prefetch(outdated_keys_);
-  for (const volume::Key& key : outdated_keys_) shard_->cache.Invalidate(key);
+  for (const volume::Key& key : outdated_keys_) shard_->cache.Discard(key);
   outdated_keys_.clear();
 }
 
