@@ -101,12 +101,10 @@ TEST_F(GatewayChoiceTest, BacklogOfAnOutageLeavesTheFirstGatewayThatReturns) {
   cluster_->StartNode("gateway-0");
   cluster_->RunFor(2s);
   for (const std::string& name : std::span(gateways).subspan(1)) cluster_->StartNode(name);
-  const TimePoint start_time = cluster_->runtime().Now();
   const size_t backlog_size = answers.size() - std::ranges::count_if(answers, &Future<Result<DataRanges>>::is_set);
   ASSERT_GT(backlog_size, answers.size() / 2);
   const uint64_t initial_count = cluster_->GetMetric("gateway_queries_total", "gateway-0");
   for (const auto& answer : answers) ASSERT_THAT(Run(answer.Get()), IsOk());
-  RecordProperty("drain_milliseconds", (cluster_->runtime().Now() - start_time) / 1ms);
   EXPECT_LT(cluster_->GetMetric("gateway_queries_total", "gateway-0") - initial_count, backlog_size / 2);
 }
 

@@ -364,12 +364,14 @@ Task<> ServerPool::LeaveServerIfBacklogged() {
   // Hosts leave one by one, and rarely look for another gateway if all have a backlog.
   for (Backoff backoff(runtime(), 200ms, 16s); has_backlog() && servers_.size() > 1; co_await backoff.Wait()) {
     const Address candidate = servers_[runtime().GetRandomBelow(servers_.size())].address;
-    // In an outage every gateway has failed this client, which then says nothing about one of them.
-    const bool is_eligible = candidate != address && (!IsAvoided(candidate) || IsAvoided(address));
-    if (!is_eligible || runtime().Now() < next_slow_move_time_) continue;
-    if (co_await MeasureResponseTime(rpc_client_, candidate) >= kProbeTimeout || !has_backlog()) continue;
+    if (candidate == address || runtime().Now() < next_slow_move_time_) continue;
+    if (co_await MeasureResponseTime(rpc_client_, candidate) >= kProbeTimeout) continue;
     if (kBacklogDelayFactor * rpc_client_.GetQueueingDelay(candidate) >= rpc_client_.GetQueueingDelay(address))
       continue;
+    // The outage has made this client avoid healthy gateways too.
+    const bool is_slow =
+        IsAvoided(candidate) && co_await MayBeMuchSlower(rpc_client_, candidate, address, /*tests_for_loss=*/false);
+    if (is_slow || !has_backlog()) continue;
     LogInfo("leaving {}, which has a backlog while {} has none", address, candidate);
     DelayNextSlowMove();
     co_return LeaveServer(address, candidate);
