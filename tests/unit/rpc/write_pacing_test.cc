@@ -67,12 +67,13 @@ TEST_F(WritePacingTest, ServerPacesAHostsLinkInBothDirections) {
 
 TEST_F(WritePacingTest, CallsThatAreRarerThanTheIntervalDoNotWait) {
   server_->SetAdmissionPolicy(std::make_unique<FixedIntervalPolicy>());
-  for (int count = 0; count < 10; ++count) {
+  for (int count = 0; count < 50; ++count) {
     simulator_.RunFor(10ms);
-    const TimePoint start_time = simulator_.runtime().Now();
     ASSERT_TRUE(Call().ok());
-    EXPECT_LT(simulator_.runtime().Now() - start_time, 1ms);
   }
+  // A reply may follow a heartbeat, which the server sends if a request arrives in parts.
+  EXPECT_LE(GetServerMetric("rpc_paced_writes_total"), 5);
+  EXPECT_EQ(GetClientMetric("rpc_paced_writes_total"), 0);
 }
 
 }  // namespace
