@@ -9,6 +9,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxDefaultWorkerCount = 8;
+// For a meta server's network and RocksDB.
+constexpr size_t kReservedCoreCount = 2;
 constexpr size_t kMinCoreCountToSpreadShortRequests = 4;
 // With fewer, an empty main loop would only move the bottleneck to the one other worker.
 constexpr size_t kMinCrowdedWorkerCount = 3;
@@ -28,6 +30,11 @@ size_t GetMaxCount(const WorkerOptions& options, size_t core_count) {
   // A crowd would saturate one loop while the other cores of a small machine are idle.
   if (options.crowded_link_count > 0) {
     default_count = std::max(default_count, std::min(core_count / options.machine_node_count, kMinCrowdedWorkerCount));
+  }
+  // A shard's first loop serves no link of a crowd, and one loop answers only a fifth of the farm's queries.
+  if (const size_t own_count = core_count / options.machine_node_count;
+      options.crowded_utilization > 0 && own_count > kReservedCoreCount) {
+    default_count = std::clamp(own_count - kReservedCoreCount, default_count, kMaxDefaultWorkerCount);
   }
   return std::max<size_t>(options.max_count > 0 ? options.max_count : default_count, options.min_count);
 }

@@ -145,6 +145,7 @@ TEST(WorkerCountTest, ShortRequestsSpreadOnlyWithSeveralCoresPerNode) {
 TEST(WorkerCountTest, FollowsTheCoresUnlessItIsSet) {
   EXPECT_EQ(WorkerBalancer({}, 2).max_count(), 1);
   EXPECT_EQ(WorkerBalancer({}, 8).max_count(), 4);
+  EXPECT_EQ(WorkerBalancer({.crowded_link_count = 32, .crowded_utilization = 0.5}, 8).max_count(), 6);
   EXPECT_EQ(WorkerBalancer({.max_count = 12}, 8).max_count(), 12);
   WorkerBalancer balancer({.min_count = 3}, 2);
   for (size_t index = 0; index < 6; ++index) EXPECT_EQ(balancer.AssignLink(), index % 3);
