@@ -366,8 +366,9 @@ Task<> ServerPool::LeaveServerIfBacklogged() {
     const Address candidate = servers_[runtime().GetRandomBelow(servers_.size())].address;
     if (candidate == address || runtime().Now() < next_slow_move_time_) continue;
     if (co_await MeasureResponseTime(rpc_client_, candidate) >= kProbeTimeout) continue;
-    if (kBacklogDelayFactor * rpc_client_.GetQueueingDelay(candidate) >= rpc_client_.GetQueueingDelay(address))
+    if (kBacklogDelayFactor * rpc_client_.GetQueueingDelay(candidate) >= rpc_client_.GetQueueingDelay(address)) {
       continue;
+    }
     // The outage has made this client avoid healthy gateways too.
     const bool is_slow =
         IsAvoided(candidate) && co_await MayBeMuchSlower(rpc_client_, candidate, address, /*tests_for_loss=*/false);
