@@ -107,14 +107,4 @@ int ReadExitSignal(pid_t thread_id) {
 
 bool HasThreadExited(pid_t thread_id) { return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH; }
 
-std::optional<Duration> ReadRunTime(pid_t thread_id) {
-  const std::string status = ReadProcessFile(thread_id, "status");
-  if (status.empty() && !HasThreadExited(thread_id)) return std::nullopt;
-  if (status.find("\nState:\tR") == std::string::npos) return Duration::max();
-  const std::vector<uint64_t> fields = ParseNumbers(ReadProcessFile(thread_id, "schedstat"), 10);
-  // A kernel whose scheduler statistics are off always reports 0.
-  if (fields.empty() || fields.front() == 0) return std::nullopt;
-  return std::chrono::nanoseconds(fields.front());
-}
-
 }  // namespace rowan

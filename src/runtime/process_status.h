@@ -44,7 +44,5 @@ std::string ReadStatField(pid_t thread_id, size_t number);
 // The signal that is ending a thread which has begun to exit, or 0. It reads that file too.
 int ReadExitSignal(pid_t thread_id);
 bool HasThreadExited(pid_t thread_id);
-// The thread's CPU time, or Duration::max() if it sleeps or has exited. Empty if that is unknown.
-std::optional<Duration> ReadRunTime(pid_t thread_id);
 
 }  // namespace rowan

@@ -1,5 +1,4 @@
 // A live mount's answers to the kernel's request sequences (I19), for each kind of caller.
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "fuse/page_cache/page_cache.h"
@@ -185,7 +184,7 @@ TEST_P(InspectableCallerTest, ShortReadWaitsForATruncationWhoseThreadOnlySeemsTo
   EXPECT_EQ(kernel_->GetCachedSize(file.node), 0);
 }
 
-// Expected failure, cpu-time-inference: the kernel's size cannot show whether the reply to a write is still to come.
+// The kernel's size cannot show whether the reply to a write is still to come, and neither can the writer's CPU time.
 TEST_P(InspectableCallerTest, WriterThatOnlySeemsToHaveRunExposesNoPadding) {
   const InodeId inode = CreateFile("file");
   const SimulatedKernel::File file = *Run(kernel_->Open(*thread_, "file", O_RDWR));
@@ -197,7 +196,7 @@ TEST_P(InspectableCallerTest, WriterThatOnlySeemsToHaveRunExposesNoPadding) {
   const Result<std::string> page = Run(kernel_->ReadPages(*thread_, file, {0, 4096}));
   ASSERT_THAT(Run(write.Get()), IsOk());
   const bool exposes_padding = page.ok() && kernel_->HasPages(file.node) && kernel_->GetCachedSize(file.node) > 100;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exposes_padding), "exposes_padding");
+  EXPECT_FALSE(exposes_padding);
 }
 
 // Such a writer raises the kernel's size when it gets the page.

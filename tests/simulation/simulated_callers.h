@@ -15,8 +15,9 @@ struct SimulatedThread {
   // SimulatedKernel sets the rest.
   SystemCall call;
   RequestOrigin origin;
-  bool is_preempted = false;  // Between a reply and its effect.
-  std::string later_bytes;    // Of the write in progress.
+  bool is_preempted = false;        // Between a reply and its effect.
+  bool is_cpu_descheduled = false;  // The same, by a hypervisor, so that its CPU time grows.
+  std::string later_bytes;          // Of the write in progress.
 };
 
 class SimulatedCallers final : public CallerInspector {
@@ -41,8 +42,12 @@ class SimulatedCallers final : public CallerInspector {
   std::optional<CallerCredentials> FindCredentials(pid_t id) override {
     return Find(id) ? std::optional(Find(id)->credentials) : std::nullopt;
   }
-  std::optional<Duration> FindRunTime(pid_t id) override {
-    return Find(id) ? std::optional(Find(id)->is_preempted ? Duration() : Duration::max()) : std::nullopt;
+  std::optional<ThreadActivity> FindActivity(pid_t id) override {
+    const SimulatedThread* thread = Find(id);
+    if (thread == nullptr) return std::nullopt;
+    return ThreadActivity{.is_runnable = thread->is_preempted || thread->is_cpu_descheduled,
+                          .cpu_time = thread->is_cpu_descheduled ? runtime_.Now().time_since_epoch() : Duration(),
+                          .sampled_times = SampledTimes()};
   }
   WaitState FindWaitState(pid_t id) override { return Find(id) ? Find(id)->wait_state : WaitState::kOther; }
 

@@ -230,7 +230,9 @@ Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, 
     ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(thread, FUSE_WRITE, file.node, EncodeStruct(write) + part));
     offset += part.size();
   }
-  if (stall > Duration::zero()) co_await runtime_.Sleep(stall);
+  thread.is_cpu_descheduled = stall > Duration::zero();
+  if (thread.is_cpu_descheduled) co_await runtime_.Sleep(stall);
+  thread.is_cpu_descheduled = false;
   co_await RaiseCachedSize(file.node, offset, /*may_have_pages=*/false);
   co_return Status{};
 }

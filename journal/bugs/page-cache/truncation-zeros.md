@@ -11,7 +11,7 @@
   It costs one search of that reader's descriptors for each truncation.
 - **Also fixed:** `wchan` is `0` for a sleeping thread that the scheduler has left on its run queue: 115 of 5,583 samples beside three busy loops. A writer
   that waited for a page then counted as finished. An unnamed uninterruptible sleep, and one that ends during the inspection, now count as waits for a page.
-- **Left:** [cpu-time-inference](cpu-time-inference.md).
+- **The inference itself:** [cpu-time-inference](cpu-time-inference.md).
 - **Wrong guesses:**
   - That the search for preempted splices missed a process that it took for idle.
   - That a splice which resumes after a truncation leaves a page that iomap has filled with zeros, without a request. With the splice held by a real-time

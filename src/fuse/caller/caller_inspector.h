@@ -7,6 +7,7 @@
 
 #include "fuse/caller/call_layout.h"
 #include "runtime/runtime.h"
+#include "runtime/thread_activity.h"
 
 namespace rowan {
 
@@ -96,8 +97,8 @@ class CallerInspector {
   // Its soft RLIMIT_FSIZE. UINT64_MAX if it has none, or that is unknown.
   virtual uint64_t FindFileSizeLimit(pid_t thread_id) = 0;
 
-  // The state of a thread. FindRunTime returns its CPU time, or Duration::max() if it sleeps or has exited.
-  virtual std::optional<Duration> FindRunTime(pid_t thread_id) = 0;
+  // The state of a thread.
+  virtual std::optional<ThreadActivity> FindActivity(pid_t thread_id) = 0;
   virtual WaitState FindWaitState(pid_t thread_id) = 0;
   // Those that are pending and not blocked. Bit N - 1 is signal N.
   virtual uint64_t FindSignals(pid_t thread_id) = 0;

@@ -54,7 +54,7 @@ UsersByInode ListRunnableUsers(const std::set<InodeId>& inodes) {
     }
     std::vector<ThreadProgress> threads;
     for (const pid_t thread_id : thread_ids) {
-      if (ThreadProgress thread(thread_id); thread.HasAdvanced(ReadRunTime(thread_id)) == false) {
+      if (ThreadProgress thread(thread_id); thread.HasAdvanced(ReadThreadActivity(thread_id)) == false) {
         threads.push_back(thread);
       }
     }
@@ -85,7 +85,7 @@ Task<> ProcInspector::WaitForPreemptedFileUsers(uint64_t node) {
   while (!users.ok()) users = co_await user_scans_.Submit(InodeId(node));
   while (true) {
     std::erase_if(*users, [](ThreadProgress& thread) {
-      return thread.HasAdvanced(ReadRunTime(thread.thread_id())).value_or(true);
+      return thread.HasAdvanced(ReadThreadActivity(thread.thread_id())).value_or(true);
     });
     if (users->empty()) co_return;
     co_await runtime_.Sleep(ThreadProgress::kPollInterval);

@@ -38,7 +38,7 @@ class ProcInspector final : public CallerInspector {
   bool AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) override;
   int GetProtectionLevel(std::string_view subject) override;
   uint64_t FindFileSizeLimit(pid_t thread_id) override;
-  std::optional<Duration> FindRunTime(pid_t thread_id) override { return ReadRunTime(thread_id); }
+  std::optional<ThreadActivity> FindActivity(pid_t thread_id) override { return ReadThreadActivity(thread_id); }
   WaitState FindWaitState(pid_t thread_id) override;
   uint64_t FindSignals(pid_t thread_id) override;
   bool IsBeingKilled(pid_t thread_id) override;

@@ -1,5 +1,5 @@
 // Tells whether a thread has passed a short stretch of kernel code in which it can be preempted, but does not sleep. No
-// timeout can tell that on a saturated machine (journal/page-cache.md).
+// timeout can tell that on a saturated machine, and no CPU time on a saturated hypervisor (journal/page-cache.md).
 #pragma once
 
 #include "fuse/caller/caller_inspector.h"
@@ -10,27 +10,33 @@ class ThreadProgress {
  public:
   static constexpr Duration kPollInterval = 1ms;
 
-  explicit ThreadProgress(pid_t thread_id, Duration min_run_time = kMinRunTime)
-      : thread_id_(thread_id), min_run_time_(min_run_time) {}
+  explicit ThreadProgress(pid_t thread_id) : thread_id_(thread_id) {}
 
   pid_t thread_id() const { return thread_id_; }
-  // Whether the thread has run, slept or exited since the first call. Empty if that is unknown. `run_time` is the
-  // current result of CallerInspector::FindRunTime.
-  std::optional<bool> HasAdvanced(std::optional<Duration> run_time) {
+  // Whether the thread has run, slept or exited since the first call. Empty if that is unknown. `activity` is the
+  // current result of CallerInspector::FindActivity.
+  std::optional<bool> HasAdvanced(const std::optional<ThreadActivity>& activity) {
     if (has_advanced_) return true;
-    if (!run_time) return std::nullopt;
-    if (!first_run_time_) first_run_time_ = run_time;
-    has_advanced_ = *run_time == Duration::max() || *run_time - *first_run_time_ >= min_run_time_;
+    if (!activity) return std::nullopt;
+    if (!first_activity_ || (activity->sampled_times && !first_activity_->sampled_times)) first_activity_ = activity;
+    has_advanced_ = !activity->is_runnable || HasRun(*first_activity_, *activity);
     return has_advanced_;
   }
 
  private:
-  // Far more than a context switch and the few instructions that a thread has to pass.
-  static constexpr Duration kMinRunTime = std::chrono::microseconds(250);
+  // For a thread that stays in the kernel. It takes several timer interrupts, between which its CPU has executed.
+  static constexpr Duration kMinSystemTime = 20ms;
+  // Without sampled times. docs/guarantees.md states the assumption.
+  static constexpr Duration kMinCpuTime = 100ms;
+
+  static bool HasRun(const ThreadActivity& first, const ThreadActivity& last) {
+    if (!first.sampled_times) return last.cpu_time - first.cpu_time >= kMinCpuTime;
+    return last.sampled_times && (last.sampled_times->user_time > first.sampled_times->user_time ||
+                                  last.sampled_times->system_time - first.sampled_times->system_time >= kMinSystemTime);
+  }
 
   pid_t thread_id_;
-  Duration min_run_time_;
-  std::optional<Duration> first_run_time_;
+  std::optional<ThreadActivity> first_activity_;
   bool has_advanced_ = false;
 };
 

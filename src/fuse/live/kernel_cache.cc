@@ -17,8 +17,6 @@ constexpr int kAgePerTimeout = 4;
 constexpr int kUndelayedTimePerTimeout = 16;
 constexpr Duration kMaxUnretainedTimeout = 60ms;
 constexpr Duration kSweepInterval = 100ms;
-// The CPU time after which a running thread has applied its reply.
-constexpr Duration kApplyRunTime = 2ms;
 constexpr size_t kMaxRecordCount = 64 * 1024;
 
 // The kernel rounds a timeout up to ticks, and includes the last tick. The coarse clock advances after its tick count.
@@ -46,7 +44,7 @@ KernelCache::KernelCache(FuseConnection& connection, NodeMap nodes, ViewReader& 
     const auto thread_id = static_cast<pid_t>(inherited.thread_id);
     AddTimeout(inherited.directory, {.duration = kMaxTimeout,
                                      .reply = std::make_shared<WatchedReply>(thread_id, /*is_written=*/true),
-                                     .progress = ThreadProgress(thread_id, kApplyRunTime),
+                                     .progress = ThreadProgress(thread_id),
                                      .record = std::move(record)});
   }
   RevokeKey(kAllLeaseKeys);
@@ -84,13 +82,13 @@ bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   // Without the thread's state, nothing would show that it has applied the reply.
   if (duration == Duration::zero() || HasRevokedTimeouts(lookup.directory) ||
-      !connection_.inspector().FindRunTime(thread_id)) {
+      !connection_.inspector().FindActivity(thread_id)) {
     return false;
   }
   RetainedRecord record(memory_, RecordKind::kNameTimeout);
   record.Store(RetainedTimeout{lookup.directory, static_cast<uint32_t>(thread_id)});
-  AddTimeout(lookup.directory, {found->keys, duration, connection_.WatchCurrentReply(),
-                                ThreadProgress(thread_id, kApplyRunTime), std::move(record)});
+  AddTimeout(lookup.directory,
+             {found->keys, duration, connection_.WatchCurrentReply(), ThreadProgress(thread_id), std::move(record)});
   const InodeId inode = found->attributes.inode;
   if (const CachedName* last = cached_names_.Find(inode);
       last == nullptr || last->parent != lookup.directory || last->name != lookup.name) {
@@ -111,7 +109,7 @@ void KernelCache::RemoveExpiredTimeouts(Directory& directory) {
   for (const std::shared_ptr<Timeout>& timeout : directory.timeouts) {
     if (timeout->expiry || !timeout->reply->is_written) continue;
     ThreadProgress& progress = timeout->progress;
-    if (progress.HasAdvanced(connection_.inspector().FindRunTime(progress.thread_id())).value_or(false)) {
+    if (progress.HasAdvanced(connection_.inspector().FindActivity(progress.thread_id())).value_or(false)) {
       timeout->expiry = GetExpiryOfAppliedReply(timeout->duration);
     }
   }

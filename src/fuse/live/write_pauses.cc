@@ -15,7 +15,7 @@ constexpr size_t kMaxInodeCount = 4096;
 constexpr size_t kMaxWriterCount = 64;
 
 bool HasRun(Kernel& kernel, ThreadProgress& thread) {
-  return thread.HasAdvanced(kernel.inspector().FindRunTime(thread.thread_id())).value_or(true);
+  return thread.HasAdvanced(kernel.inspector().FindActivity(thread.thread_id())).value_or(true);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ Task<bool> ToleratesReadError(Kernel& kernel, CallPart read) {
   CallerInspector& inspector = kernel.inspector();
   const pid_t thread_id = read.thread_id;
   // The call of a preempted thread is not visible.
-  for (ThreadProgress thread(thread_id); thread.HasAdvanced(inspector.FindRunTime(thread_id)) == false;) {
+  for (ThreadProgress thread(thread_id); thread.HasAdvanced(inspector.FindActivity(thread_id)) == false;) {
     co_await kernel.runtime().Sleep(ThreadProgress::kPollInterval);
   }
   // A thread that waits for the page, and not for the reply, has sent a read-ahead.

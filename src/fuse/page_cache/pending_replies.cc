@@ -16,13 +16,13 @@ ReplyStage PendingReplies::Entry::UpdateStage(Kernel& kernel) {
   if (!reply->is_written) return stage;
   CallerInspector& inspector = kernel.inspector();
   const bool is_presumed_applied = !effect.is_short_read || kernel.runtime().Now() >= start_time + kHiddenThreadTimeout;
-  const std::optional<Duration> run_time = inspector.FindRunTime(reply->thread_id);
+  const std::optional<ThreadActivity> activity = inspector.FindActivity(reply->thread_id);
   const auto may_wait_for_page = [&] {
     const WaitState state = inspector.FindWaitState(reply->thread_id);
     // A thread that has just been woken may have slept on a page.
-    return state == WaitState::kRunnable ? run_time == Duration::max() : state != WaitState::kOther;
+    return state == WaitState::kRunnable ? activity && !activity->is_runnable : state != WaitState::kOther;
   };
-  if (!progress.HasAdvanced(run_time).value_or(is_presumed_applied)) {
+  if (!progress.HasAdvanced(activity).value_or(is_presumed_applied)) {
     stage = std::min(stage, ReplyStage::kSizeChanged);
   } else if ((effect.zeroed_offset != UINT64_MAX || effect.is_extension) && may_wait_for_page()) {
     progress = ThreadProgress(reply->thread_id);
