@@ -325,6 +325,13 @@ def test_snapshot_mount_keeps_its_open_files(shots_cluster):
         assert file.read() == content
 
 
+def test_mount_over_one_that_does_not_answer_is_refused(shots_cluster, tmp_path):
+    client = shots_cluster.mount("shots", "--gateway", "gateway-0", "--no-failover", "--no-leases", "--io-timeout", 0)
+    shots_cluster.kill_nodes("gateway-0")
+    result = shots_cluster.run("mount", "shots", client.path, "--state-directory", tmp_path / "state", check=False)
+    assert result.returncode == 1 and "has not answered for 5 s; unmount it first" in result.stderr
+
+
 def test_refused_takeover_leaves_the_mount_serving(shots_cluster):
     shots_cluster.run("volume", "create", "other")
     client = shots_cluster.mount("shots")

@@ -12,7 +12,10 @@
 
 #include <array>
 #include <cerrno>
+#include <filesystem>
+#include <future>
 #include <memory>
+#include <thread>
 
 #include "base/log.h"
 #include "fuse/supervisor/placeholder_device.h"
@@ -20,6 +23,8 @@
 
 namespace rowan {
 namespace {
+
+constexpr auto kMountPointTimeout = std::chrono::seconds(5);
 
 void LogLibraryMessage(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 512> message{};
@@ -37,7 +42,23 @@ bool UnmountLazily(const std::string& path, int extra_flags = 0) {
          waitpid(child, &status, 0) == child && status == 0;
 }
 
+// A mount whose cluster is gone blocks every call for its --io-timeout. Only the end of this process ends such a call.
+Status CheckCoveredMountAnswers(const std::string& path) {
+  if (FindDeviceNumber(path) == FindDeviceNumber(std::filesystem::path(path).parent_path())) return {};
+  std::packaged_task<void()> call([path] {
+    struct statx status{};
+    statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_TYPE, &status);
+  });
+  const std::future<void> answer = call.get_future();
+  std::thread(std::move(call)).detach();
+  if (answer.wait_for(kMountPointTimeout) == std::future_status::ready) return {};
+  return MakeError(ErrorCode::kBusy,
+                   "the file system that is mounted on {:?} has not answered for {} s; unmount it first", path,
+                   kMountPointTimeout.count());
+}
+
 Status CheckMountPoint(const std::string& path) {
+  ROWAN_RETURN_IF_ERROR(CheckCoveredMountAnswers(path));
   struct statx status{};
   const auto read_status = [&] { return statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_TYPE, &status) == 0; };
   // ENOTCONN is the mount of a process that was killed.
