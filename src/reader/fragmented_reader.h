@@ -18,13 +18,15 @@ namespace rowan {
 
 class FragmentedReader {
  public:
+  // Far below kMaxExtentsPerAnswer, so that an overloaded leader still answers for one page within a call's timeout.
+  static constexpr uint64_t kMapPageBytes = 32 * kKiB;
+
   explicit FragmentedReader(RangeReader& payload) : payload_(payload) {}
 
   // Requires a valid range that is not empty. kNotFound if an object was collected during the read.
   Task<Result<ReadResponse>> Read(MapSource& source, ReadRequest request);
 
  private:
-  static constexpr uint64_t kMapPageBytes = kMaxExtentsPerAnswer;
   static constexpr size_t kMaxCachedPageCount = 4 * kMaxIoBytes / kMapPageBytes;
 
   struct Page {

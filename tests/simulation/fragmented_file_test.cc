@@ -3,19 +3,41 @@
 namespace rowan {
 namespace {
 
-using FragmentedFileTest = ScenarioTest;
+class FragmentedFileTest : public ScenarioTest {
+ protected:
+  FragmentedFileTest() {
+    StartCluster({.configure = [](NodeConfig& config) { config.meta.shard.compaction_interval = 1h; }});
+  }
+
+  // Every byte becomes an extent, because all refer to the same byte of one object.
+  InodeId CreateFragmentedFile(SimulatedClient& client, uint64_t file_size) {
+    constexpr uint64_t kCopyBytes = 4096;
+    const InodeId file = *Run(client.CreateFile("fragmented"));
+    EXPECT_THAT(Run(client.volume().Write({file, 0}, Buffer::Copy("x"))), IsOk());
+    for (uint64_t size = 1; size < file_size; size += std::min(size, kCopyBytes)) {
+      EXPECT_THAT(Run(client.volume().Mutate(CopyRange{file, {0, std::min(size, kCopyBytes)}, file, size})), IsOk());
+    }
+    return file;
+  }
+};
+
+// The slow links stand for an overloaded machine.
+TEST_F(FragmentedFileTest, ReadProgressesIfTheLargestAnswerWouldTimeOut) {
+  constexpr uint64_t kFileBytes = 2 * kMaxExtentsPerAnswer;
+  SimulatedClient& client = MountVolume();
+  const InodeId file = CreateFragmentedFile(client, kFileBytes);
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) {
+    cluster_->simulator().SetHostLink(name, {.bits_per_second = 20'000'000});
+  }
+  const Result<BufferList> data = Run(client.reader().Read(file, {0, kFileBytes}));
+  ASSERT_THAT(data, IsOk());
+  EXPECT_TRUE(data->Flatten().view() == std::string(kFileBytes, 'x'));
+}
 
 TEST_F(FragmentedFileTest, ReadsARangeWhoseExtentsExceedOneMessage) {
   constexpr uint64_t kFileBytes = 2 * kMiB;
-  constexpr uint64_t kCopyBytes = 4096;
-  StartCluster({.configure = [](NodeConfig& config) { config.meta.shard.compaction_interval = 1h; }});
   SimulatedClient& client = MountVolume();
-  const InodeId file = *Run(client.CreateFile("fragmented"));
-  ASSERT_THAT(Run(client.volume().Write({file, 0}, Buffer::Copy("x"))), IsOk());
-  // Every byte becomes an extent, because all refer to the same byte of one object.
-  for (uint64_t size = 1; size < kFileBytes; size += std::min(size, kCopyBytes)) {
-    ASSERT_THAT(Run(client.volume().Mutate(CopyRange{file, {0, std::min(size, kCopyBytes)}, file, size})), IsOk());
-  }
+  const InodeId file = CreateFragmentedFile(client, kFileBytes);
   const Result<BufferList> data = Run(client.reader().Read(file, {0, kFileBytes}));
   ASSERT_THAT(data, IsOk());
   EXPECT_TRUE(data->Flatten().view() == std::string(kFileBytes, 'x'));

@@ -1,4 +1,6 @@
 // Failures that leave every node running: cut links, and full and stalled disks.
+#include <gtest/gtest-spi.h>
+
 #include "rpc/schema/relay.h"
 #include "rpc/schema/revision.h"
 #include "simulation/scenario.h"
@@ -88,6 +90,27 @@ TEST_F(PartialFailureTest, AnySingleFullOrStalledDiskCausesNoErrorAndNoLongStall
       EXPECT_THAT(Run(cluster_->CheckHealth()).message, testing::HasSubstr(name + ": its disk"));
     }
   }
+}
+
+// Expected to fail (overload-failures): each of a publish's serial messages waits for its receiver to run.
+TEST_F(PartialFailureTest, PublishOnOverloadedMachinesOutlastsAStalledDiskBriefly) {
+  StartFarm();
+  const auto starve = [&](SimulatedHost& host) -> Task<> {
+    while (true) {
+      host.Pause(/*freezes_clock=*/false);
+      co_await cluster_->runtime().Sleep(300ms);
+      host.Resume();
+      co_await cluster_->runtime().Sleep(1ms * (1 + cluster_->runtime().GetRandom() % 20));
+    }
+  };
+  TaskGroup overload;
+  for (const std::string& name : cluster_->ListNodes()) overload.Spawn(starve(GetHost(name)));
+  cluster_->RunFor(5s);
+  GetHost(leader_).SetDiskStalled(true);
+  const TimePoint start_time = cluster_->runtime().Now();
+  ASSERT_THAT(cluster_->Publish(volume_.name), IsOk());
+  const Duration duration = cluster_->runtime().Now() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration, kMaxStall), "duration");
 }
 
 TEST_F(PartialFailureTest, StatusNamesAMetaServerWhoseCheckpointsAreStalled) {

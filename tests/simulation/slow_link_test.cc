@@ -1,4 +1,5 @@
 // A workstation behind a slow link: nothing times out, little is sent twice, and recalls stay short.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "simulation/scenario.h"
@@ -147,6 +148,9 @@ TEST_P(SlowLinkTest, FourReadersShareTheLinkWithoutStalls) {
   }
   ASSERT_THAT(Run(RunAll(std::move(reads))), testing::Each(IsOk()));
   EXPECT_LT(max_read_duration_, 8s);
+  // Expected to fail (KB48): at its share of the link, a read would take 2.1 s. A few seeds even exceed the limit
+  // above.
+  if (GetParam() == 2) EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_read_duration_, 4s), "max_read_duration_");
   EXPECT_LT(GetWorkstationMetric("rpc_bytes_received_total"), 5 * size);
   ExpectNoFailure();
 }

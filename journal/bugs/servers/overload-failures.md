@@ -17,4 +17,10 @@ What is known since:
   gateway at nice 19.
 - At that load, one run with stalled disks had publishes of at most 0.8, 0.9 and 1.4 s for the meta servers, and of 1.9 s for a site. The further round trip is
   the read of the revision in `CallConditionally`, which keeps a killed command from undoing a later one.
-- The test of one-byte extents passed once at that load, in 66 s. Its EIO has not been traced.
+- The test of one-byte extents passed once at that load, in 66 s.
+
+**The EIO is fixed.** The gateway read such a file in pages of 262,144 extents, and a page whose answer took over 1.5 s was asked for again from its start, so
+the read never advanced. A page now has 32,768. `ReadProgressesIfTheLargestAnswerWouldTimeOut` shows that with a slow link; the overload itself was not repeated.
+A single read of up to 256 KiB still gets its extents in one answer, which gateways of 0.4 depend on.
+
+**Expected failure** for the publish: `PublishOnOverloadedMachinesOutlastsAStalledDiskBriefly`.

@@ -14,4 +14,5 @@ The moves remain. Waiting for the pending retransmission before the second compa
 **Test.** `PortReservationTest.LaterReservationsAvoidReleasedPorts`. Expected to fail: `SlowNodeTest.PacketLossAtAllGatewaysMovesNoSessionWithAnySeed`.
 
 Two more tests hold only for their seed ([measurements](../../host-wake-ups.md)). `SlowLinkTest.FourReadersShareTheLinkWithoutStalls` at 2 Mbit/s has a read
-of over 8 s for 3 of 260 seeds, and `GatewayOverflowTest.GatewaysTakeReadsOnlyWhileTheSiteQueues` gives 137 to 172 MB for a limit of 140. Neither has an expected failure.
+of over 8 s for 3 of 260 seeds, and `GatewayOverflowTest.GatewaysTakeReadsOnlyWhileTheSiteQueues` gives 137 to 172 MB for a limit of 140. The first
+now has an expected failure, for twice a read's share of the link. A search for a seed with over 8 s took 157 seeds and 34 s, too long for a test.

@@ -12,8 +12,9 @@ namespace {
 
 constexpr View kLiveView{VolumeId(1)};
 constexpr View kSnapshotView{VolumeId(1), Version(1)};
-constexpr uint64_t kPageSize = kMaxExtentsPerAnswer;
+constexpr uint64_t kPageSize = FragmentedReader::kMapPageBytes;
 constexpr size_t kPageCount = 4;
+constexpr uint64_t kLongReadBytes = 256 * kKiB;
 
 // One file, each of whose pages is one extent. Every byte of object N has the value N.
 class FileReaderTest : public testing::Test, public MapSource, public RangeReader {
@@ -76,7 +77,7 @@ class FileReaderTest : public testing::Test, public MapSource, public RangeReade
 };
 
 TEST_F(FileReaderTest, EveryLiveReadSeesTheLastWrite) {
-  for (const uint64_t length : {uint64_t{10}, 2 * kPageSize}) {
+  for (const uint64_t length : {uint64_t{10}, 3 * kPageSize}) {
     for (const char object : {2, 3}) {
       Write(object);
       EXPECT_TRUE(*Read(kLiveView, {5, length}) == std::string(length, object));
@@ -85,18 +86,18 @@ TEST_F(FileReaderTest, EveryLiveReadSeesTheLastWrite) {
 }
 
 TEST_F(FileReaderTest, LongReadFetchesWhileItsMapIsValidated) {
-  ASSERT_TRUE(Read(kLiveView, {0, kPageSize}).ok());
+  ASSERT_TRUE(Read(kLiveView, {0, file_size_}).ok());
   const TimePoint start_time = simulator_.runtime().Now();
-  ASSERT_TRUE(Read(kLiveView, {0, kPageSize}).ok());
+  ASSERT_TRUE(Read(kLiveView, {0, file_size_}).ok());
   EXPECT_LT(simulator_.runtime().Now() - start_time, 2ms);  // Virtual time.
   EXPECT_EQ(query_count_, 2);
-  EXPECT_EQ(fetch_count_, 2);
+  EXPECT_EQ(fetch_count_, 2 * kPageCount);
 }
 
 TEST_F(FileReaderTest, UnchangedExtentsTakeTheNewFileSize) {
-  ASSERT_TRUE(Read(kLiveView, {file_size_ - 2, kPageSize}).ok());
+  ASSERT_TRUE(Read(kLiveView, {file_size_ - 2, kLongReadBytes}).ok());
   file_size_ += 1;
-  EXPECT_EQ(*Read(kLiveView, {file_size_ - 3, kPageSize}), std::string("\1\1\0", 3));
+  EXPECT_EQ(*Read(kLiveView, {file_size_ - 3, kLongReadBytes}), std::string("\1\1\0", 3));
 }
 
 TEST_F(FileReaderTest, NeighbouringReadsOfASnapshotShareOneQuery) {
