@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -51,19 +52,31 @@ def test_gateway_refuses_the_uploads_of_a_host_with_another_code(shots_cluster, 
     assert is_intact
 
 
-# It passes unless an object took the direct path and has data on a killed store, which the test does not control.
-@pytest.mark.xfail(strict=False, reason="KB31: a host can forge parity with the right digest", raises=AssertionError)
+@pytest.mark.xfail(reason="KB31: a host can forge parity with the right digest", raises=AssertionError)
 def test_writes_of_a_modified_host_survive_the_loss_of_two_stores(shots_cluster, tmp_path):
     reader = shots_cluster.mount("shots", "--io-timeout", 3).path
     shots_cluster.command_prefix = ["env", f"LD_PRELOAD={build_mock('mock_forged_parity.c', tmp_path)}"]
-    writer = shots_cluster.mount("shots").path
-    content = os.urandom(32 << 20)
-    # The direct path begins once the mount has connected to the stores. One forged object in any file is enough.
-    names = [f"frame-{index}" for index in range(4)]
-    for name in names:
-        (writer / name).write_bytes(content)
-    shots_cluster.kill_nodes("store-0", "store-3")
-    is_intact = False
-    with contextlib.suppress(OSError):
-        is_intact = all((reader / name).read_bytes() == content for name in names)
-    assert is_intact
+    writer = shots_cluster.mount("shots")
+    shots_cluster.command_prefix = []
+    content = os.urandom(16 << 20)
+
+    def count_forged_bytes():
+        return sum(map(int, re.findall(r"forged (\d+)\n", (writer.state_directory / "log").read_text())))
+
+    # The direct path begins once the mount has connected to the stores, and pauses after a failure.
+    def write_directly(name):
+        start_count = count_forged_bytes()
+        (writer.path / name).write_bytes(content)
+        return count_forged_bytes() - start_count > len(content) // 2
+
+    # A stream's data fragments are on the same 4 of the 7 stores, and so on those of at least two of these pairs.
+    for index in range(3):
+        name, stores = f"frame-{index}", [f"store-{index}", f"store-{index + 3}"]
+        wait_until(lambda: write_directly(name), "a file has taken the direct path", 120)
+        shots_cluster.kill_nodes(*stores)
+        is_intact = False
+        with contextlib.suppress(OSError):
+            is_intact = (reader / name).read_bytes() == content
+        assert is_intact
+        for store in stores:
+            shots_cluster.start_node(store)
