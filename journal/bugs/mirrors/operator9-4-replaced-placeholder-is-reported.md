@@ -9,8 +9,7 @@
 **Fix.** The shard tells both checks to skip a placeholder whose references are all in that snapshot. A copy of the file, another
 snapshot, or a part that has not been overwritten keeps the report.
 
-**Cost.** A check that finds a placeholder reads up to three versions of 4,096 chunks. Placeholders beyond these, which are 1 GiB of
-lost ranges or 4,096 files, are reported until the resync or `mirror --detach` deletes the snapshot.
+**Cost.** A check that finds a placeholder reads up to three versions of each chunk of the lost ranges, in pages of 4,096 chunks. The first fix read only one
+page, and so kept reporting what was beyond 1 GiB or 4,096 files.
 
-**Test.** `test_promoted_mirror_reports_a_lost_range_only_while_it_can_be_read` and `LostRangesTest`, in which
-`NoneOfManyOverwrittenRangesIsReported` is the expected failure for that limit.
+**Test.** `test_promoted_mirror_reports_a_lost_range_only_while_it_can_be_read` and `LostRangesTest`.

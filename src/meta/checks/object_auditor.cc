@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "meta/checks/object_states.h"
 #include "rpc/schema/node_check.h"
 
 namespace rowan {
@@ -96,18 +97,16 @@ Task<Status> ObjectAuditor::InspectSample(std::vector<Inspection>& sample) {
     std::erase_if(sample, std::not_fn(&Inspection::IsSuspect));
     if (sample.empty()) co_return Status();
   }
-  co_return co_await shard_.ReadFresh([&](ShardState& state) {
-    std::vector<ObjectId> objects;
-    objects.reserve(sample.size());
-    for (const Inspection& suspect : sample) objects.push_back(suspect.usage.object);
-    const std::vector<ObjectState> states = state.garbage().GetObjectStates(objects);
-    std::vector<Inspection> referenced;
-    for (size_t index = 0; index < sample.size(); ++index) {
-      if (states[index] == ObjectState::kReferenced) referenced.push_back(sample[index]);
-    }
-    sample = std::move(referenced);
-    return Status();
-  });
+  std::vector<ObjectId> objects;
+  objects.reserve(sample.size());
+  for (const Inspection& suspect : sample) objects.push_back(suspect.usage.object);
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ObjectState> states, co_await FindObjectStates(shard_, objects));
+  std::vector<Inspection> referenced;
+  for (size_t index = 0; index < sample.size(); ++index) {
+    if (states[index] == ObjectState::kReferenced) referenced.push_back(sample[index]);
+  }
+  sample = std::move(referenced);
+  co_return Status();
 }
 
 Task<std::vector<ObjectUsage>> ObjectAuditor::ListNextObjects() {

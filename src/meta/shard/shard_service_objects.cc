@@ -1,4 +1,5 @@
 // The part of ShardService that answers requests about objects and their reclamation.
+#include "meta/checks/object_states.h"
 #include "meta/shard/shard_service.h"
 
 namespace rowan {
@@ -43,9 +44,7 @@ Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>>
 Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
                                                                         CheckObjectsRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
-    return state.garbage().GetObjectStates(request.objects);
-  });
+  co_return co_await FindObjectStates(shard_, std::move(request.objects));
 }
 
 Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const PeerIdentity& /*peer*/,

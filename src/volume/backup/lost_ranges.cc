@@ -8,10 +8,11 @@ namespace {
 
 constexpr size_t kMaxChunkCount = 4096;
 
-std::set<std::pair<InodeId, uint64_t>> ListLostChunks(const Mirror& mirror) {
+// Of whole ranges, from `range_index` on, which it advances.
+std::set<std::pair<InodeId, uint64_t>> ListLostChunks(const Mirror& mirror, size_t& range_index) {
   std::set<std::pair<InodeId, uint64_t>> chunks;
-  for (const auto& [inode, range] : mirror.lost_ranges) {
-    if (chunks.size() >= kMaxChunkCount) break;
+  for (; range_index < mirror.lost_ranges.size() && chunks.size() < kMaxChunkCount; ++range_index) {
+    const auto& [inode, range] = mirror.lost_ranges[range_index];
     for (uint64_t index = range.offset / kChunkBytes; index * kChunkBytes < range.offset + range.length; ++index) {
       chunks.emplace(inode, index);
     }
@@ -42,7 +43,7 @@ Status CheckHasNoLostRange(LiveVolume& volume, Version snapshot) {
   return {};
 }
 
-std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume) {
+PlaceholderPage ListReplacedPlaceholders(LiveVolume& volume, size_t first_range_index) {
   const std::optional<Mirror>& mirror = volume.header.backup.mirror;
   if (!mirror || !mirror->is_promoted) return {};
   const std::optional<NamedSnapshot> base = LoadStored<NamedSnapshot>(
@@ -56,7 +57,8 @@ std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume) {
   if (found != snapshots.begin()) neighbors.push_back(std::prev(found)->first);
 
   std::map<ObjectId, uint64_t> unshared_bytes;
-  for (const auto& [inode, index] : ListLostChunks(*mirror)) {
+  size_t range_index = first_range_index;
+  for (const auto& [inode, index] : ListLostChunks(*mirror, range_index)) {
     const Chunk* const chunk = volume.map.Find<Chunk>(base->version, inode, index);
     if (chunk == nullptr) continue;
     for (const ChunkExtent& extent : chunk->extents) {
@@ -68,11 +70,12 @@ std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume) {
       unshared_bytes[extent.GetSource(volume.map.lineage()).object] += extent.length;
     }
   }
-  std::set<ObjectId> placeholders;
+  PlaceholderPage page;
+  if (range_index < mirror->lost_ranges.size()) page.next_range_index = range_index;
   for (const auto& [object, byte_count] : unshared_bytes) {
-    if (volume.map.objects().Load(object)->referenced_bytes == byte_count) placeholders.insert(object);
+    if (volume.map.objects().Load(object)->referenced_bytes == byte_count) page.placeholders.insert(object);
   }
-  return placeholders;
+  return page;
 }
 
 }  // namespace rowan::volume

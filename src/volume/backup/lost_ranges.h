@@ -13,8 +13,12 @@ inline constexpr Generation kLostObjectGeneration{1};
 // Fails if `snapshot`, or the live volume if that is Version(), has a placeholder. No site could stage a release of it.
 Status CheckHasNoLostRange(LiveVolume& volume, Version snapshot);
 
-// The placeholders that only the hidden snapshot of a promotion references. Nothing reads the data of that snapshot,
-// so they are no loss. The work is bounded, and so the result may be incomplete.
-std::set<ObjectId> ListReplacedPlaceholders(LiveVolume& volume);
+struct PlaceholderPage {
+  std::set<ObjectId> placeholders;
+  std::optional<size_t> next_range_index;
+};
+// The placeholders that only the hidden snapshot of a promotion references, among those of a bounded number of lost
+// ranges. Nothing reads the data of that snapshot, so they are no loss.
+PlaceholderPage ListReplacedPlaceholders(LiveVolume& volume, size_t first_range_index);
 
 }  // namespace rowan::volume

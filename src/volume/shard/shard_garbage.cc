@@ -1,6 +1,5 @@
 #include "volume/shard/shard_garbage.h"
 
-#include "volume/backup/lost_ranges.h"
 #include "volume/map/reclamation.h"
 #include "volume/operations/directory_accounts.h"
 #include "volume/shard/live_shard.h"
@@ -97,17 +96,16 @@ ObjectState ShardGarbage::GetObjectState(const ObjectId& object) {
 }
 
 std::vector<ObjectState> ShardGarbage::GetObjectStates(const std::vector<ObjectId>& objects) {
-  std::map<VolumeId, std::set<ObjectId>> replaced_placeholders;
   std::vector<ObjectState> states;
   states.reserve(objects.size());
-  for (const ObjectId& object : objects) {
-    states.push_back(GetObjectState(object));
-    if (object.generation != kLostObjectGeneration || states.back() != ObjectState::kReferenced) continue;
-    const auto [entry, is_new] = replaced_placeholders.try_emplace(object.volume);
-    if (is_new) entry->second = ListReplacedPlaceholders(**shard_.FindVolume(object.volume));
-    if (entry->second.contains(object)) states.back() = ObjectState::kUndecided;
-  }
+  for (const ObjectId& object : objects) states.push_back(GetObjectState(object));
   return states;
+}
+
+PlaceholderPage ShardGarbage::ListReplacedPlaceholders(VolumeId id, size_t first_range_index) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() ? volume::ListReplacedPlaceholders(**found, first_range_index) : PlaceholderPage();
 }
 
 Result<std::vector<ObjectUsage>> ShardGarbage::ListObjects(const ListVolumeObjectsRequest& request, size_t max_count) {

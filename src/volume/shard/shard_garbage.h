@@ -10,6 +10,7 @@
 #include "rpc/schema/recoding.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/topology.h"
+#include "volume/backup/lost_ranges.h"
 
 namespace rowan {
 
@@ -91,8 +92,9 @@ class ShardGarbage {
   // Returns true while an unreferenced object waits for its gateway's watermark (I13).
   bool HasObjectsAboveWatermark();
   ObjectState GetObjectState(const ObjectId& object);
-  // The same for each of `objects`, except that a placeholder which nobody can read (lost_ranges.h) is kUndecided.
   std::vector<ObjectState> GetObjectStates(const std::vector<ObjectId>& objects);
+  // As in lost_ranges.h.
+  PlaceholderPage ListReplacedPlaceholders(VolumeId id, size_t first_range_index);
   Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request, size_t max_count = 4096);
   // Nothing unless `object` is referenced.
   std::optional<ObjectUsage> FindObject(const ObjectId& object);

@@ -1,6 +1,5 @@
 // The placeholder of a lost range counts as referenced while anything but the promotion's snapshot can read it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/volume/test_mirror.h"
 
@@ -31,7 +30,13 @@ class LostRangesTest : public testing::Test {
   }
   void OverwriteRange(InodeId file, uint64_t index) { shard_.Write(file, index * kMaxObjectBytes, kMaxObjectBytes); }
   int64_t CountReportedPlaceholders() {
-    return std::ranges::count(shard_.state->garbage().GetObjectStates(placeholders_), ObjectState::kReferenced);
+    std::set<ObjectId> reported(placeholders_.begin(), placeholders_.end());
+    for (std::optional<size_t> cursor = 0; cursor;) {
+      const volume::PlaceholderPage page = shard_.state->garbage().ListReplacedPlaceholders(kVolume, *cursor);
+      for (const ObjectId& object : page.placeholders) reported.erase(object);
+      cursor = page.next_range_index;
+    }
+    return std::ssize(reported);
   }
 
   TestShard shard_;
@@ -51,13 +56,11 @@ TEST_F(LostRangesTest, CopyOfTheFileKeepsItsPlaceholderReported) {
   EXPECT_EQ(CountReportedPlaceholders(), 0);
 }
 
-// Expected failure, operator9-4: the search examines a bounded number of chunks.
 TEST_F(LostRangesTest, NoneOfManyOverwrittenRangesIsReported) {
   constexpr uint64_t kRangeCount = kGiB / kMaxObjectBytes + 1;
   ASSERT_NO_FATAL_FAILURE(PromoteMirror(kRangeCount));
   for (uint64_t index = 0; index < kRangeCount; ++index) OverwriteRange(file_, index);
-  EXPECT_LE(CountReportedPlaceholders(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountReportedPlaceholders(), 0), "CountReportedPlaceholders");
+  EXPECT_EQ(CountReportedPlaceholders(), 0);
 }
 
 }  // namespace
