@@ -131,10 +131,9 @@ def test_generations_of_a_block_volume_keep_each_ancestors_writes(create_cluster
     assert cluster.run_json("fsck")["lost_object_count"] == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="clone-inode-count: a clone inherits unreclaimed inodes")
 def test_clone_counts_no_file_that_was_removed_before_it(cluster):
     root = cluster.mount("assets").path
     with open(root / "file", "wb"):
         (root / "file").unlink()
         cluster.run("volume", "clone", "assets", "copy")
-    assert cluster.run_json("volume", "show", "copy")["inode_count"] == 1
+    wait_until(lambda: cluster.run_json("volume", "show", "copy")["inode_count"] == 1)

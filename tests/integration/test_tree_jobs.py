@@ -89,6 +89,7 @@ def test_copy_restores_a_shot_and_survives_its_source(shots_cluster):
     check_tree("copy", shot / ".snapshots/monday/scene", root / "scene")
     assert shots_cluster.run_json("tree", "copy", "shots@monday:show/shot", "shots:restored")["inodes"] == 5
     assert "reserved" in run_tree("copy", shot, root / ".transaction-5").stderr
+    assert "would hide the snapshots" in run_tree("copy", shot, root / ".snapshots").stderr
     assert "already exists" in run_tree("copy", shot, root / "live").stderr
     shots_cluster.run("volume", "create", "other")
     assert "only one volume" in shots_cluster.run("tree", "copy", "shots:live", "other:live", check=False).stderr
@@ -102,7 +103,7 @@ def test_copy_restores_a_shot_and_survives_its_source(shots_cluster):
     assert read_tree(remote / "live") == {**SHOT, "scene": "changed"}
     assert read_tree(remote / "mounted") == read_tree(remote / "restored") == SHOT
     assert (remote / "scene").read_text() == "scene"
-    shots_cluster.run("fsck")
+    assert shots_cluster.run_json("fsck", "--repair-totals")["problems"] == []
     assert shots_cluster.run_json("volume", "audit", "shots")["records"][-1]["action"] == "remove-tree"
 
 

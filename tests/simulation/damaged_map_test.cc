@@ -144,6 +144,24 @@ TEST_P(DamagedReplicasTest, MajorityIsRebuiltFromTheWholeReplica) {
 
 INSTANTIATE_TEST_SUITE_P(Members, DamagedReplicasTest, testing::Values("meta-0", "meta-1", "meta-2"));
 
+TEST_F(DamagedMapTest, CheckRepairsLostDirectoryTotals) {
+  StartWithFile(0, [](NodeConfig& config) { config.meta.catalog.initial_feature_version = kFeatureVersion5; });
+  const auto count_files = [&] {
+    return Run(client_->reader().RunQuery(GetDirectoryUsageQuery{kRootInode}))->total.file_count;
+  };
+  ASSERT_EQ(count_files(), 1);
+  DamageComparedReplicas(cluster_->ListNodes(NodeKind::kMeta),
+                         volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kDirectoryAccounts));
+  ASSERT_TRUE(CheckVolume().has_wrong_directory_totals);
+  ASSERT_EQ(count_files(), 0);
+  const CheckVolumeMapRequest repair{
+      .group = volume_.group, .volume = volume_.id, .check_id = 1, .repairs_totals = true};
+  ASSERT_THAT(Run(cluster_->CallShard(repair)), IsOk());
+  cluster_->RunFor(5s);
+  EXPECT_FALSE(CheckVolume().has_wrong_directory_totals);
+  EXPECT_EQ(count_files(), 1);
+}
+
 TEST_F(DamagedMapTest, NothingIsCollectedOnTheWordOfADamagedLeader) {
   StartWithFile();
   DamageReplicas({"meta-0", "meta-1"}, volume::MakeVolumeKey(volume_.id, volume::VolumeTable::kObjects), "meta-2");

@@ -17,10 +17,13 @@ constexpr size_t kMaxCheckAttemptCount = 10;
 struct FsckArguments {
   std::vector<std::string> volume_names;
   bool is_quick = false;
+  bool repairs_totals = false;
 
   void Declare(Command& command) {
     command.AddParameter("[VOLUME]", volume_names, "The volumes to check (default: all)");
     command.AddFlag("--quick", is_quick, "Check that the copies exist, without verifying their checksums");
+    command.AddFlag("--repair-totals", repairs_totals,
+                    "Count the directories of a volume again if their totals are wrong");
   }
 };
 
@@ -99,8 +102,11 @@ struct FsckReport {
 };
 
 // Fails with kCorrupt if records of the volume are missing, and adds the affected files to `report.problems`.
-Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report) {
-  const CheckVolumeMapRequest request{volume.group, volume.id, admin.runtime().GetRandom() | 1};
+Status CheckMap(AdminClient& admin, const VolumeInfo& volume, bool repairs_totals, FsckReport& report) {
+  const CheckVolumeMapRequest request{.group = volume.group,
+                                      .volume = volume.id,
+                                      .check_id = admin.runtime().GetRandom() | 1,
+                                      .repairs_totals = repairs_totals};
   std::optional<MapSummary> summary;
   while (!summary) {
     ROWAN_ASSIGN_OR_RETURN(summary, admin.CallVolume(request));
@@ -109,8 +115,13 @@ Status CheckMap(AdminClient& admin, const VolumeInfo& volume, FsckReport& report
     report.problems.push_back(fmt::format("In volume {:?}, {}", volume.name, file));
   }
   if (summary->defect_count == 0) {
-    if (summary->damaged_files.empty() && summary->has_wrong_directory_totals) {
-      return MakeError(ErrorCode::kCorrupt, "the totals of its directories differ from its files, which are intact");
+    if (summary->has_wrong_directory_totals && repairs_totals) {
+      report.problems.push_back(
+          fmt::format("The directory totals of volume {:?} were wrong, and are being counted again", volume.name));
+    } else if (summary->has_wrong_directory_totals && summary->damaged_files.empty()) {
+      return MakeError(
+          ErrorCode::kCorrupt,
+          "the totals of its directories differ from its files, which are intact; run `rowan fsck --repair-totals`");
     }
     if (summary->damaged_files.empty()) return {};
     return MakeError(ErrorCode::kCorrupt, "files lack their data; restore them from a backup");
@@ -138,8 +149,8 @@ Result<VolumeCheckReport> CheckObjects(AdminClient& admin, ObjectChecker& checke
 
 // `readers` are the selected volumes that may use the objects of `volume`: itself, and its clones of any generation.
 void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume,
-                 const std::vector<VolumeInfo>& readers, FsckReport& report) {
-  const Status map_status = CheckMap(admin, volume, report);
+                 const std::vector<VolumeInfo>& readers, bool repairs_totals, FsckReport& report) {
+  const Status map_status = CheckMap(admin, volume, repairs_totals, report);
   const Result<VolumeCheckReport> result = CheckObjects(admin, checker, volume);
   if (const Status status = result.ok() ? map_status : result.status(); !status.ok()) {
     // A volume may be purged during the check.
@@ -174,7 +185,9 @@ Status RunFsck(const GlobalOptions& options, const FsckArguments& arguments) {
   }
   ObjectChecker checker(*admin, /*verifies_checksums=*/!arguments.is_quick);
   FsckReport report;
-  for (const VolumeInfo& volume : volumes) CheckVolume(*admin, checker, volume, readers[volume.id], report);
+  for (const VolumeInfo& volume : volumes) {
+    CheckVolume(*admin, checker, volume, readers[volume.id], arguments.repairs_totals, report);
+  }
   for (const auto& [name, failure] : checker.store_failures()) {
     report.problems.push_back(fmt::format("{} did not answer: {}", name, failure));
   }

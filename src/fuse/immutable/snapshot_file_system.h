@@ -8,10 +8,9 @@
 
 #include "fuse/immutable/immutable_file_system.h"
 #include "fuse/immutable/snapshot_pins.h"
+#include "rpc/schema/snapshot_names.h"
 
 namespace rowan {
-
-inline constexpr std::string_view kSnapshotListName = ".snapshots";
 
 class SnapshotFileSystem final : public ImmutableFileSystem {
  public:

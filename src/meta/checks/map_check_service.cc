@@ -39,6 +39,10 @@ Task<Result<std::optional<MapSummary>>> MapCheckService::HandleCheckVolume(const
     return ConvertToResult(shard_.map_checks().StartVolumeCheck(request.check_id, request.volume));
   }));
   const Result<std::optional<MapSummary>> summary = co_await shard_.PollMapCheck(request.check_id);
+  if (request.repairs_totals && summary.ok() && *summary && (*summary)->has_wrong_directory_totals &&
+      (*summary)->defect_count == 0) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(CountDirectoriesCommand{request.volume, 0, /*is_restart=*/true}));
+  }
   // The store has been replaced, and the next request starts the check again.
   co_return summary.code() == ErrorCode::kNotFound ? std::optional<MapSummary>() : summary;
 }

@@ -35,6 +35,10 @@ struct CheckVolumeMapRequest {
   uint64_t check_id = 0;
   // The volume is being moved to this shard, which does not serve it yet.
   bool is_arriving = false;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  // If the directory totals are wrong, the shard counts them again. Feature version 5.
+  bool repairs_totals = false;
 };
 
 // To any member: the summary of all its records at the log entry of `comparison_id`, or nothing while it is being

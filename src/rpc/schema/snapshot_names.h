@@ -5,6 +5,9 @@
 
 namespace rowan {
 
+// The unlisted entry of every live directory that shows its snapshots.
+inline constexpr std::string_view kSnapshotListName = ".snapshots";
+
 inline constexpr std::string_view kReleaseSnapshotPrefix = "release/";
 inline constexpr std::string_view kMirrorSnapshotPrefix = "mirror/";
 // What a mirror showed when it was promoted. Its former source can be resynchronized from there.

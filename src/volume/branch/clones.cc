@@ -92,7 +92,7 @@ Status CreateClone(LiveShard& shard, const OperationContext& context, const Crea
   clone.is_header_dirty = true;
   // VolumeChecker takes the inherited inode count from the replaced record.
   Cached<Usage>& usage = clone.map.Load<Usage>(InodeId());
-  // The other inherited removals change no attribute, and wait for a change of their files.
+  // The other inherited removals change no attribute, and wait for CountDirectoryInodes.
   clone.header.files_with_estimated_allocation = std::exchange(usage->estimated_files, {});
   for (const InodeId file : clone.header.files_with_estimated_allocation) clone.QueueRemovals(file);
   clone.header.usage = usage.value;

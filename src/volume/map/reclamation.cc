@@ -93,8 +93,10 @@ size_t AdvanceRemovalQueue(LiveVolume& volume, FeatureVersion feature_version) {
   const InodeId id = LoadStored<InodeId>(volume.store(), key).value_or(InodeId());
   Cached<Inode>& inode = volume.map.Load<Inode>(id);
   size_t work_count = 1;
-  // A revert may have dropped the removals, and then the queue can name the inode twice.
-  if (!inode->removals.empty()) {
+  // No session of a clone can hold an inode that had no link in its base.
+  if (volume.map.history().IsInherited(inode.stamp) && !IsLinked(&inode.value) && !inode->is_freed) {
+    work_count += FreeInode(volume, id, feature_version);
+  } else if (!inode->removals.empty()) {  // A revert may have dropped them, and then the queue can name it twice.
     ExtentEditor editor(volume, inode.value);
     editor.AdvanceRemoval();
     work_count += FinishChunkDeletion(volume, inode, editor, feature_version);

@@ -149,6 +149,44 @@ void RepairParent(LiveVolume& volume, InodeId id) {
   if (IsLinked(&file.value) && UseRemainingLink(volume, file.value)) volume.SaveInode(file);
 }
 
+// Allowances come first, because one that names an account would create it again.
+void ClearNextRows(LiveVolume& volume, size_t max_count) {
+  std::optional<std::string>& cursor = volume.header.quotas.directories.clearing_cursor;
+  RecordCache& cache = volume.map.cache();
+  constexpr std::array kTables{VolumeTable::kAllowances, VolumeTable::kDirectoryAccounts, VolumeTable::kSubdirectories};
+  const auto* const table = std::ranges::find_if(
+      kTables, [&](VolumeTable candidate) { return cursor->starts_with(volume.MakeKey(candidate).view()); });
+  const std::vector<StoredPair> rows =
+      ListStored(volume.store(), *cursor, volume.MakeKey(*table).GetPrefixEnd(), max_count);
+  for (const StoredPair& row : rows) {
+    KeyReader reader = KeyReader::SkipVolumePrefix(row.key);
+    const uint64_t first_part = reader.ReadInteger();
+    if (*table == VolumeTable::kAllowances) {
+      const Key key = volume.MakeKey(*table, static_cast<uint32_t>(first_part), InodeId(reader.ReadInteger()));
+      Cached<Allowance>& allowance = cache.Load<Allowance>(key);
+      allowance->directory = InodeId();
+      cache.Write(allowance);
+    } else if (*table == VolumeTable::kDirectoryAccounts) {
+      cache.Delete(LoadDirectoryAccount(volume, InodeId(first_part)));
+    } else {
+      volume.store().Delete(row.key);
+    }
+    cursor = row.key + '\0';
+  }
+  if (rows.size() == max_count) return;
+  cursor = table + 1 == kTables.end() ? std::nullopt : std::optional<std::string>(volume.MakeKey(table[1]).view());
+  if (*table != VolumeTable::kAllowances) return;
+  // The listing of the accounts must not depend on what this replica has cached.
+  FlushPendingDifferences(volume);
+  cache.Flush();
+}
+
+// A clone inherits neither the source's list of unlinked inodes nor its removal queue.
+bool IsUnreclaimed(LiveVolume& volume, const Inode& inode) {
+  return (!IsLinked(&inode) || !inode.removals.empty()) && !GetBranchTag(inode.id()) &&
+         volume.map.history().IsInherited(volume.map.Load<Inode>(inode.id()).stamp);
+}
+
 DirectoryUsage MakeUsage(LiveVolume& volume, const Inode& directory) {
   const DirectoryTotals& totals = LoadDirectoryAccount(volume, directory.id())->totals;
   const bool counts_itself = totals.directory_count > 0 && IsLinked(&directory);
@@ -265,13 +303,29 @@ std::vector<InodeId> ListSubdirectories(LiveVolume& volume, InodeId directory, I
   return children;
 }
 
+Status RestartDirectoryCount(LiveVolume& volume) {
+  // A removal finds subdirectories by the accounts.
+  if (std::ranges::any_of(volume.header.map.tree_jobs.jobs, [](const auto& job) { return job.second.IsRunning(); })) {
+    return MakeError(ErrorCode::kBusy, "the volume is removing or copying a tree");
+  }
+  if (volume.header.is_block) return {};
+  FlushPendingDifferences(volume);
+  volume.header.quotas.directories = {.is_recounting = true,
+                                      .clearing_cursor = std::string(volume.MakeKey(VolumeTable::kAllowances))};
+  return {};
+}
+
 void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run) {
-  InodeId& cursor = volume.header.quotas.directories.first_uncounted_inode;
+  DirectoryState& state = volume.header.quotas.directories;
+  if (state.clearing_cursor) return is_dry_run ? void() : ClearNextRows(volume, max_count);
+  InodeId& cursor = state.first_uncounted_inode;
   std::vector<Inode> inodes;
   const InodeId next_inode = VisitNextInodes(volume, std::max(cursor, kRootInode), max_count,
                                              [&](const Inode& inode) { inodes.push_back(inode); });
   if (!is_dry_run) cursor = next_inode;
+  if (state.IsComplete()) state.is_recounting = false;
   for (Inode& inode : inodes) {
+    if (IsUnreclaimed(volume, inode) && !is_dry_run) volume.QueueRemovals(inode.id());
     if (is_dry_run) {
       TouchDirectoryAccounts(volume, inode.parent);
       if (inode.IsDirectory()) LoadDirectoryAccount(volume, inode.id());

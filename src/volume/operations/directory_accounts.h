@@ -47,7 +47,10 @@ std::vector<InodeId> ListSubdirectories(LiveVolume& volume, InodeId directory, I
 inline bool NeedsDirectoryCount(const VolumeHeader& header) {
   return !header.is_block && !header.quotas.directories.IsComplete();
 }
-// Adds up to `max_count` further inodes to the accounts, or only reads their records if `is_dry_run`.
+// Makes the next calls of CountDirectoryInodes delete all accounts, and compute them again.
+Status RestartDirectoryCount(LiveVolume& volume);
+// Adds up to `max_count` further inodes to the accounts, or only reads their records if `is_dry_run`. A clone also
+// queues those that its source had yet to reclaim.
 void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run = false);
 
 // Reads the accounts that a change in `directory` will probably need.

@@ -32,16 +32,20 @@ bool ChangesFilesBelowQuota(LiveVolume& volume, const Operation& operation) {
   if (const auto* create = std::get_if<CreateInode>(&operation)) return IsBelowQuota(volume, create->directory);
   if (std::holds_alternative<SetDirectoryQuota>(operation)) return false;
   return std::ranges::any_of(GetProperties(operation).targets, [&](const OperationTarget& target) {
-    return target.kind != OperationTarget::kSource && IsBelowQuota(volume, target.inode);
+    // Buffered writes have their allowance already, and would be lost if they waited for too long.
+    const bool is_leased =
+        volume.header.quotas.directories.is_recounting && volume.map.GetVisibleInode(target.inode).write_lease.epoch;
+    return target.kind != OperationTarget::kSource && !is_leased && IsBelowQuota(volume, target.inode);
   });
 }
 
 }  // namespace
 
 Status CheckQuotaTrees(LiveVolume& volume, const Operation& operation) {
-  const bool is_clone = !volume.header.map.history.ancestors.empty();
-  if (is_clone && NeedsDirectoryCount(volume.header) && ChangesFilesBelowQuota(volume, operation)) {
-    return MakeError(ErrorCode::kVolumeHeld, "the files below a directory quota of the clone are still being counted");
+  const bool may_have_quotas =
+      !volume.header.map.history.ancestors.empty() || volume.header.quotas.directories.is_recounting;
+  if (may_have_quotas && NeedsDirectoryCount(volume.header) && ChangesFilesBelowQuota(volume, operation)) {
+    return MakeError(ErrorCode::kVolumeHeld, "the files below a directory quota are still being counted");
   }
   if (volume.header.quotas.directories.quota_count == 0) return {};
   if (const auto* rename = std::get_if<RenameEntry>(&operation)) {

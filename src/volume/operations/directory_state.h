@@ -5,7 +5,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <limits>
+#include <optional>
 #include <set>
+#include <string>
 
 #include "base/codec.h"
 #include "base/ids.h"
@@ -72,6 +74,10 @@ struct DirectoryState {
   uint64_t quota_count = 0;
   // Staged changes can make a directory its own ancestor for a while. Its account is then below the root's.
   std::set<InodeId> cyclic_directories;
+  // From RestartDirectoryCount until that count is complete.
+  bool is_recounting = false;
+  // Until the earlier accounts are deleted: the key of the next row to clear.
+  std::optional<std::string> clearing_cursor;
 };
 
 }  // namespace rowan::volume

@@ -54,7 +54,7 @@ struct Budget {
 
 bool HasQuotas(const LiveVolume& volume) {
   return volume.header.usage.quota_bytes != 0 || volume.header.quotas.HasUserQuotas() ||
-         volume.header.quotas.directories.quota_count > 0;
+         volume.header.quotas.directories.quota_count > 0 || volume.header.quotas.directories.is_recounting;
 }
 
 Budget GetVolumeBudget(const LiveVolume& volume) {

@@ -56,6 +56,7 @@ bool DirectoryChecker::AddNextInodes() {
 }
 
 bool DirectoryChecker::AreTotalsCorrect() const {
+  if (header_.quotas.directories.clearing_cursor) return true;  // They are about to be counted again.
   return balance_ == 0 && !has_wrong_account_ && quota_count_ == header_.quotas.directories.quota_count;
 }
 

@@ -323,6 +323,7 @@ struct CountDirectoriesCommand {
   using Response = Empty;
   VolumeId volume;
   uint32_t inode_count = 0;
+  bool is_restart = false;  // Runs RestartDirectoryCount instead.
 };
 
 using ShardOperation = std::variant<

@@ -439,6 +439,7 @@ Empty CommandExecutor::Execute(const ReclaimRecords& command) {
 
 Result<Empty> CommandExecutor::Execute(const CountDirectoriesCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  if (command.is_restart) return ConvertToResult(RestartDirectoryCount(*volume));
   if (NeedsDirectoryCount(volume->header)) CountDirectoryInodes(*volume, command.inode_count);
   return Empty();
 }

@@ -1,9 +1,11 @@
 #include "volume/tree/tree_jobs.h"
 
+#include "rpc/schema/snapshot_names.h"
 #include "volume/backup/staged_changes.h"
 #include "volume/map/ancestry.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/change_feed.h"
+#include "volume/operations/directory_quotas.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
@@ -199,6 +201,7 @@ Status RunStep(const OperationContext& context, TreeJobId id, TreeJob& job, size
     return {};
   }
   ROWAN_RETURN_IF_ERROR(CheckNotInCheckedTree(volume, job.status.directory));
+  if (job.IsCopy()) ROWAN_RETURN_IF_ERROR(CheckQuotaTrees(volume, CreateInode{.directory = job.status.directory}));
   ++volume.header.version;
   if (job.IsCopy()) {
     ROWAN_RETURN_IF_ERROR(FinishCopy(context, job, link));
@@ -229,6 +232,10 @@ OperationResult ApplyOperation(const OperationContext& context, const RemoveTree
 
 OperationResult ApplyOperation(const OperationContext& context, const CopyTree& operation) {
   LiveVolume& volume = context.volume;
+  if (operation.name == kSnapshotListName) {
+    return MakeError(ErrorCode::kInvalidArgument, "a copy named {:?} would hide the snapshots of its directory",
+                     operation.name);
+  }
   ROWAN_ASSIGN_OR_RETURN(
       TreeJob job, MakeJob(context, operation.directory, operation.name, operation.source_directory, operation.caller));
   job.snapshot = Version(kMaxInteger);  // Any, so that ResolveJobLink takes the job for a copy.

@@ -89,6 +89,22 @@ TEST_F(CloneTest, UnreclaimedHoleOfTheSourceStopsCounting) {
   EXPECT_EQ(GetCloneView().RunQuery(GetUsageQuery())->used_bytes, 24'000);
 }
 
+TEST_F(CloneTest, ReclaimsWhatItsSourceHadRemoved) {
+  Write(Create("kept"), 0, 10);
+  const InodeId directory = Create("directory", S_IFDIR | 0755);
+  Write(Create("removed", S_IFREG | 0644, directory), 0, kMiB);
+  ASSERT_TRUE(Mutate(RemoveEntry{directory, "removed"}).ok());
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "directory", /*is_directory=*/true}).ok());
+  AddGeneration();
+  // The clone's own unlinked inode waits for its sessions.
+  ASSERT_TRUE(MutateClone(RemoveEntry{kRootInode, "kept"}).ok());
+  ASSERT_TRUE(Apply(CountDirectoriesCommand{clone_, 100}).ok());
+  ASSERT_TRUE(Apply(ReclaimRecords{}).ok());
+  EXPECT_EQ(GetCloneView().RunQuery(GetUsageQuery())->inode_count, 2);
+  EXPECT_EQ(CheckMap().defect_count, 0);
+  EXPECT_FALSE(CheckMap(clone_).has_wrong_directory_totals);
+}
+
 TEST_F(CloneTest, CheckFindsAMissingRecordOfTheClone) {
   const InodeId file = Create("tile");
   Write(file, 0, 5000);

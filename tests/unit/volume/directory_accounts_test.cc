@@ -246,6 +246,26 @@ TEST_P(RandomTreeTest, VolumeOfThePreviousReleaseIsCountedWhileItChanges) {
   }
 }
 
+TEST_P(RandomTreeTest, WrongTotalsAreCountedAgainWhileTheVolumeChanges) {
+  for (int index = 0; index < 400; ++index) MutateTree(kRootInode);
+  shard_.Reopen();
+  auto& values = shard_.disk.values;
+  const auto find_row = [&](volume::VolumeTable table) {
+    return values.lower_bound(std::string(volume::MakeVolumeKey(kVolume, table)));
+  };
+  const auto root_account = find_row(volume::VolumeTable::kDirectoryAccounts);
+  values.erase(find_row(volume::VolumeTable::kSubdirectories));
+  values.erase(std::next(root_account));
+  shard_.Reopen();
+  ASSERT_TRUE(shard_.CheckMap(kVolume).has_wrong_directory_totals);
+  ASSERT_TRUE(shard_.Apply(CountDirectoriesCommand{kVolume, 0, /*is_restart=*/true}).ok());
+  while (!shard_.state->garbage().ListUncountedVolumes().empty() && !HasFailure()) {
+    ASSERT_TRUE(shard_.Apply(CountDirectoriesCommand{kVolume, 3}).ok());
+    for (int index = 0; index < 4; ++index) MutateTree(kRootInode);
+  }
+  ExpectCorrectTotals();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomTreeTest, testing::Range<uint64_t>(0, 12));
 
 class DirectoryAccountsTest : public testing::Test, public TestShard {

@@ -33,10 +33,10 @@ class DirectoryQuotaTest : public testing::Test, public TestShard {
   ErrorCode Append(InodeId file, uint64_t length) {
     return Mutate(WriteData{file, 0, true, MakePayload(length)}).code();
   }
-  ErrorCode WriteBuffered(const MutationResult& lease, uint64_t length) {
+  ErrorCode WriteBuffered(const MutationResult& lease, uint64_t length, uint64_t index = 0) {
     return Mutate(WriteData{.inode = lease.attributes->inode,
                             .payload = MakePayload(length),
-                            .buffered = BufferedChange{lease.lease_epoch, 0}})
+                            .buffered = BufferedChange{lease.lease_epoch, index}})
         .code();
   }
   static uint64_t GetQuota(TestShard& shard, InodeId directory) {
@@ -202,6 +202,29 @@ TEST_F(DirectoryQuotaTest, CloneDefersChangesBelowQuotasUntilItIsCounted) {
   EXPECT_EQ(mutate_clone(MakeCreation(kRootInode)).code(), ErrorCode::kOk);
   ASSERT_TRUE(Apply(CountDirectoriesCommand{kClone, 100}).ok());
   EXPECT_EQ(mutate_clone(growth).code(), ErrorCode::kQuotaExceeded);
+}
+
+TEST_F(DirectoryQuotaTest, RecountDefersChangesBelowQuotas) {
+  const InodeId frame = CreateFile(renders_);
+  ASSERT_EQ(Append(frame, kMiB), ErrorCode::kOk);
+  ASSERT_TRUE(Apply(CountDirectoriesCommand{kVolume, 0, /*is_restart=*/true}).ok());
+  const CopyRange growth{frame, {0, 1}, frame, kMiB};
+  while (!state->garbage().ListUncountedVolumes().empty()) {
+    ASSERT_EQ(Mutate(growth).code(), ErrorCode::kVolumeHeld);
+    ASSERT_TRUE(Apply(CountDirectoriesCommand{kVolume, 1}).ok());
+  }
+  EXPECT_EQ(Mutate(growth).code(), ErrorCode::kQuotaExceeded);
+}
+
+TEST_F(DirectoryQuotaTest, RecountKeepsAllowancesAndDefersNoBufferedWrite) {
+  const MutationResult lease = CreateLeasedFile(renders_);
+  ASSERT_TRUE(Apply(CountDirectoriesCommand{kVolume, 0, /*is_restart=*/true}).ok());
+  for (uint64_t index = 0; !state->garbage().ListUncountedVolumes().empty(); ++index) {
+    ASSERT_TRUE(Apply(CountDirectoriesCommand{kVolume, 1}).ok());
+    ASSERT_EQ(WriteBuffered(lease, 1, index), ErrorCode::kOk);
+    ASSERT_FALSE(CheckMap(kVolume).has_wrong_directory_totals);
+  }
+  EXPECT_EQ(Append(CreateFile(shot_), kMiB - kKiB), ErrorCode::kRecallNeeded);
 }
 
 TEST_F(DirectoryQuotaTest, SquashedHostsAndFilesAreRefused) {
