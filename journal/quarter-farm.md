@@ -104,7 +104,7 @@ theirs, and the runs do not divide the rest by change. The counts of packets and
 | Frame | 16.9 | 18.9 | 65.4 | 46.5 |
 | Compositor | 17.2 | 19.5 | 66.4 | 46.9 |
 
-The last machines had lost 38% of their CPU time on average, and up to 51%. That does not explain all of a tail of 47 s, and the rest is not traced. It
+The last machines had lost 38% of their CPU time on average, and up to 51%. The tail of 47 s is [one machine that lost 60%](wave-limits.md#the-tail-on-many-machines). It
 halves the default wave's rate: from 10 to 40 s, 149 tasks ended per second.
 
 The release was staged in 3.4 s, and all hosts resolved it within 1.12 s. Small tasks in one directory made 1,044 per second, with a create at 235 ms

@@ -36,6 +36,20 @@ constexpr Duration kFailedGatewayDelay = 2s;
 // After this long without a read, the link may have been closed.
 constexpr Duration kMaxIdleTime = 30s;
 
+// Hosts that have the same gateways send a part of a file to the same one. So the gateways form fixed groups, and each
+// caches only its share of the data. Returns a random group, with a probability in proportion to its size.
+std::vector<Endpoint> ChooseGatewayGroup(Runtime& runtime, std::vector<Endpoint> gateways) {
+  if (gateways.empty()) return {};
+  std::ranges::sort(gateways, {}, &Endpoint::name);
+  const size_t group_count = (gateways.size() + kMaxGatewayCount - 1) / kMaxGatewayCount;
+  std::vector<Endpoint> group;
+  for (size_t index = runtime.GetRandomBelow(gateways.size()) % group_count; index < gateways.size();
+       index += group_count) {
+    group.push_back(std::move(gateways[index]));
+  }
+  return group;
+}
+
 }  // namespace
 
 GatewayOverflow::GatewayOverflow(ServerPool& sites, std::string channel, const ResponseTimeEstimator& site_estimator)
@@ -120,12 +134,7 @@ Task<> GatewayOverflow::FindGateways() {
   const Address site = sites_.current_address();
   Result<ServerList> list = co_await FetchServerList(sites_.rpc_client(), site, kProbeTimeout);
   if (!list.ok()) co_return;
-  std::vector<Endpoint> candidates;
-  for (auto& remaining = list->gateways; !remaining.empty() && candidates.size() < kMaxGatewayCount;) {
-    std::swap(remaining[runtime_.GetRandomBelow(remaining.size())], remaining.back());
-    candidates.push_back(std::move(remaining.back()));
-    remaining.pop_back();
-  }
+  std::vector<Endpoint> candidates = ChooseGatewayGroup(runtime_, std::move(list->gateways));
   candidate_count_ = candidates.size();
   // A remote site exists to keep its hosts' reads off the link to the gateways.
   candidates.push_back({.address = site});
