@@ -24,7 +24,7 @@ constexpr long kBufferBytes = 256 * kKiB;
 struct Exchange {
   std::string_view unsent_body;
   std::string_view whole_body;
-  HttpResponse response;
+  S3Response response;
   size_t received_size = 0;
   const std::atomic<bool>& is_cancelled;
   const std::stop_token& stop;
@@ -64,7 +64,7 @@ std::string ComputeSha256(std::string_view bytes) {
   return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
 }
 
-curl_slist* CreateHeaderList(const S3Access& access, const HttpRequest& request) {
+curl_slist* CreateHeaderList(const S3Access& access, const S3Request& request) {
   std::vector<std::string> headers = request.headers;
   // S3 requires this header. libcurl 7.88 does not add it, but signs its value as the hash of the payload.
   headers.push_back("x-amz-content-sha256: " + ComputeSha256(request.body.view()));
@@ -92,7 +92,7 @@ void SetAccessOptions(CURL* handle, const S3Access& access) {
   }
 }
 
-void SetTransferOptions(CURL* handle, const HttpRequest& request, Exchange& exchange) {
+void SetTransferOptions(CURL* handle, const S3Request& request, Exchange& exchange) {
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
@@ -118,8 +118,8 @@ void SetTransferOptions(CURL* handle, const HttpRequest& request, Exchange& exch
   curl_easy_setopt(handle, CURLOPT_SEEKDATA, &exchange);
 }
 
-Result<HttpResponse> PerformRequest(CURL* handle, const S3Access& access, const HttpRequest& request,
-                                    const std::atomic<bool>& is_cancelled, const std::stop_token& stop) {
+Result<S3Response> PerformRequest(CURL* handle, const S3Access& access, const S3Request& request,
+                                  const std::atomic<bool>& is_cancelled, const std::stop_token& stop) {
   Exchange exchange{request.body.view(),
                     request.body.view(),
                     {.body = Buffer::Allocate(request.max_response_bytes)},
@@ -136,7 +136,7 @@ Result<HttpResponse> PerformRequest(CURL* handle, const S3Access& access, const 
   SetAccessOptions(handle, access);
   SetTransferOptions(handle, request, exchange);
   const CURLcode code = curl_easy_perform(handle);
-  HttpResponse& response = exchange.response;
+  S3Response& response = exchange.response;
   if (code != CURLE_OK && !response.is_body_truncated) {
     return MakeError(ErrorCode::kUnavailable, "no response from the server: {}", curl_easy_strerror(code));
   }
@@ -153,10 +153,10 @@ Result<HttpResponse> PerformRequest(CURL* handle, const S3Access& access, const 
 
 struct HttpClient::Transfer {
   const std::shared_ptr<const S3Access> access;
-  const HttpRequest request;
+  const S3Request request;
   std::atomic<bool> is_cancelled = false;
   // Only the loop uses these two. `completed` belongs to the task, and is valid until `is_cancelled` is set.
-  std::optional<Result<HttpResponse>> response;
+  std::optional<Result<S3Response>> response;
   WaitQueue* completed = nullptr;
 };
 
@@ -170,13 +170,13 @@ HttpClient::~HttpClient() {
   for (std::jthread& thread : threads_) thread.request_stop();
 }
 
-Task<Result<HttpResponse>> HttpClient::Send(std::shared_ptr<const S3Access> access, HttpRequest request) {
+Task<Result<S3Response>> HttpClient::Send(std::shared_ptr<const S3Access> access, S3Request request) {
   WaitQueue completed;
   const auto transfer = std::make_shared<Transfer>(std::move(access), std::move(request));
   transfer->completed = &completed;
   const absl::Cleanup cancel_transfer = [&] { transfer->is_cancelled = true; };
   ROWAN_CO_RETURN_IF_ERROR(Submit(transfer));
-  std::optional<Result<HttpResponse>>& response = transfer->response;
+  std::optional<Result<S3Response>>& response = transfer->response;
   while (!response) co_await completed.Wait();
   co_return *std::move(response);
 }
@@ -207,7 +207,7 @@ void HttpClient::RunTransfers(const std::stop_token& stop) {
     if (transfer->is_cancelled) continue;
     ++busy_thread_count_;
     lock.unlock();
-    Result<HttpResponse> response =
+    Result<S3Response> response =
         PerformRequest(handle.get(), *transfer->access, transfer->request, transfer->is_cancelled, stop);
     lock.lock();
     --busy_thread_count_;

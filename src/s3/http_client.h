@@ -18,7 +18,7 @@
 
 namespace rowan {
 
-struct HttpRequest {
+struct S3Request {
   std::string method;
   // libcurl 7.88 signs the path and the query as they are. So they must be in canonical form: percent-encoded, and with
   // the parameters in the order of their names.
@@ -28,7 +28,7 @@ struct HttpRequest {
   size_t max_response_bytes = 0;
 };
 
-struct HttpResponse {
+struct S3Response {
   long status_code = 0;
   std::string content_range;
   Buffer body;
@@ -42,7 +42,7 @@ class HttpClient {
   ~HttpClient();
 
   // kUnavailable without a complete response. A cancellation aborts the request.
-  Task<Result<HttpResponse>> Send(std::shared_ptr<const S3Access> access, HttpRequest request);
+  Task<Result<S3Response>> Send(std::shared_ptr<const S3Access> access, S3Request request);
 
  private:
   struct Transfer;

@@ -33,21 +33,21 @@ class S3Client final : public BucketClient {
 
   Task<Status> PutObject(std::string key, Buffer data) override {
     ROWAN_CO_ASSIGN_OR_RETURN(
-        const HttpResponse response,
+        const S3Response response,
         co_await SendForKey(key, {.method = "PUT", .body = std::move(data), .max_response_bytes = kMaxErrorBytes}));
     co_return CheckS3Response(response);
   }
 
   Task<Result<S3Range>> GetRange(std::string key, uint64_t offset, uint64_t length) override {
-    HttpRequest request{.method = "GET",
-                        .headers = {fmt::format("Range: bytes={}-{}", offset, offset + length - 1)},
-                        .max_response_bytes = std::max(length, kMaxErrorBytes)};
-    ROWAN_CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await SendForKey(key, std::move(request)));
+    S3Request request{.method = "GET",
+                      .headers = {fmt::format("Range: bytes={}-{}", offset, offset + length - 1)},
+                      .max_response_bytes = std::max(length, kMaxErrorBytes)};
+    ROWAN_CO_ASSIGN_OR_RETURN(const S3Response response, co_await SendForKey(key, std::move(request)));
     co_return ParseRangeResponse(response, offset, length);
   }
 
   Task<Status> DeleteObject(std::string key) override {
-    ROWAN_CO_ASSIGN_OR_RETURN(const HttpResponse response,
+    ROWAN_CO_ASSIGN_OR_RETURN(const S3Response response,
                               co_await SendForKey(key, {.method = "DELETE", .max_response_bytes = kMaxErrorBytes}));
     const Status status = CheckS3Response(response);
     co_return status.code == ErrorCode::kNotFound ? Status() : status;
@@ -57,17 +57,17 @@ class S3Client final : public BucketClient {
     ROWAN_CO_ASSIGN_OR_RETURN(const S3Url url, Result<S3Url>(url_));
     const std::string continuation =
         continuation_token.empty() ? "" : fmt::format("continuation-token={}&", EncodeQueryValue(continuation_token));
-    HttpRequest request{.method = "GET",
-                        .url = fmt::format("{}?{}list-type=2&prefix={}", url.bucket_url, continuation,
-                                           EncodeQueryValue(url.prefix + prefix)),
-                        .max_response_bytes = kMaxListingBytes};
-    ROWAN_CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await http_.Send(access_, std::move(request)));
+    S3Request request{.method = "GET",
+                      .url = fmt::format("{}?{}list-type=2&prefix={}", url.bucket_url, continuation,
+                                         EncodeQueryValue(url.prefix + prefix)),
+                      .max_response_bytes = kMaxListingBytes};
+    ROWAN_CO_ASSIGN_OR_RETURN(const S3Response response, co_await http_.Send(access_, std::move(request)));
     co_return ParseListResponse(response, url.prefix);
   }
 
  private:
   // `key` needs no percent-encoding.
-  Task<Result<HttpResponse>> SendForKey(const std::string& key, HttpRequest request) {
+  Task<Result<S3Response>> SendForKey(const std::string& key, S3Request request) {
     ROWAN_CO_RETURN_IF_ERROR(url_);
     request.url = fmt::format("{}/{}{}", url_->bucket_url, url_->prefix, key);
     co_return co_await http_.Send(access_, std::move(request));

@@ -52,7 +52,7 @@ KnownError ClassifyStatusCode(long status_code) {
 }
 
 // Empty unless the body has a plausible one.
-std::string FindErrorName(const HttpResponse& response) {
+std::string FindErrorName(const S3Response& response) {
   constexpr size_t kMaxNameLength = 64;
   pugi::xml_document document;
   document.load_buffer(response.body.data(), response.body.size());
@@ -62,7 +62,7 @@ std::string FindErrorName(const HttpResponse& response) {
 
 }  // namespace
 
-Status CheckS3Response(const HttpResponse& response) {
+Status CheckS3Response(const S3Response& response) {
   if (response.status_code / 100 == 2) return {};
   const std::string name = FindErrorName(response);
   const KnownError* known = std::ranges::find(kKnownErrors, name, &KnownError::name);
@@ -71,7 +71,7 @@ Status CheckS3Response(const HttpResponse& response) {
                    name);
 }
 
-Result<S3Range> ParseRangeResponse(const HttpResponse& response, uint64_t offset, uint64_t length) {
+Result<S3Range> ParseRangeResponse(const S3Response& response, uint64_t offset, uint64_t length) {
   ROWAN_RETURN_IF_ERROR(CheckS3Response(response));
   const uint64_t size = response.body.size();
   // A server may send the whole object instead of a range.
@@ -90,7 +90,7 @@ Result<S3Range> ParseRangeResponse(const HttpResponse& response, uint64_t offset
   return S3Range{response.body, object_size};
 }
 
-Result<S3Page> ParseListResponse(const HttpResponse& response, std::string_view url_prefix) {
+Result<S3Page> ParseListResponse(const S3Response& response, std::string_view url_prefix) {
   ROWAN_RETURN_IF_ERROR(CheckS3Response(response));
   pugi::xml_document document;
   const bool is_well_formed = document.load_buffer(response.body.data(), response.body.size());

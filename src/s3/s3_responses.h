@@ -8,9 +8,9 @@ namespace rowan {
 
 // Ok for a status code of 2xx. The message has only the error's code, because the server's text can name the access
 // key.
-Status CheckS3Response(const HttpResponse& response);
-Result<S3Range> ParseRangeResponse(const HttpResponse& response, uint64_t offset, uint64_t length);
+Status CheckS3Response(const S3Response& response);
+Result<S3Range> ParseRangeResponse(const S3Response& response, uint64_t offset, uint64_t length);
 // Of ListObjectsV2. It removes `url_prefix` from the keys.
-Result<S3Page> ParseListResponse(const HttpResponse& response, std::string_view url_prefix);
+Result<S3Page> ParseListResponse(const S3Response& response, std::string_view url_prefix);
 
 }  // namespace rowan

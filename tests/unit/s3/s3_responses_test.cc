@@ -5,7 +5,7 @@
 namespace rowan {
 namespace {
 
-HttpResponse MakeResponse(long status_code, std::string_view body, std::string content_range = {}) {
+S3Response MakeResponse(long status_code, std::string_view body, std::string content_range = {}) {
   return {status_code, std::move(content_range), Buffer::Copy(body)};
 }
 
@@ -34,7 +34,7 @@ TEST(S3ResponsesTest, AcceptsOnlyTheRequestedRange) {
   EXPECT_EQ(ParseRangeResponse(MakeResponse(206, "abcd", "bytes 10-13/50"), 10, 4)->object_size, 50);
   EXPECT_EQ(ParseRangeResponse(MakeResponse(206, "ab", "bytes 10-11/12"), 10, 4)->data.view(), "ab");
   EXPECT_EQ(ParseRangeResponse(MakeResponse(200, "ab"), 0, 4)->object_size, 2);
-  for (const HttpResponse& response :
+  for (const S3Response& response :
        {MakeResponse(200, "abcd"), MakeResponse(206, "abcd"), MakeResponse(206, "abcd", "bytes 0-3/50"),
         MakeResponse(206, "ab", "bytes 10-11/50"), MakeResponse(206, "ab", "bytes 10-13/50"),
         MakeResponse(206, "abcde", "bytes 10-14/50"), MakeResponse(206, "abcd", "bytes 10-13/*")}) {
