@@ -154,6 +154,18 @@ def test_kernel_client_continues_while_each_exporter_is_killed(create_cluster, f
         assert guest.wait_for_exit() == 0
 
 
+@contextlib.contextmanager
+def pause_mount(mount):
+    pids = [mount.find_supervisor_pid(), mount.get_pid()]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in reversed(pids):
+            os.kill(pid, signal.SIGCONT)
+
+
 def test_paused_exporter_writes_nothing_after_its_successor(create_cluster, fuse, network):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "meta.session_timeout=10s")
     cluster.run("volume", "create", "shots")
@@ -173,15 +185,9 @@ def test_paused_exporter_writes_nothing_after_its_successor(create_cluster, fuse
         paused = start_service(0)
         wait_until(read_log, "the first server writes")
         successor = start_service(1)
-        mount_pids = [mounts[0].find_supervisor_pid(), mounts[0].get_pid()]
         os.killpg(paused.process.pid, signal.SIGSTOP)
-        for pid in mount_pids:
-            os.kill(pid, signal.SIGSTOP)
-        try:
+        with pause_mount(mounts[0]):
             wait_until(lambda: "1" in read_log(), "the second server writes")
-        finally:
-            for pid in reversed(mount_pids):
-                os.kill(pid, signal.SIGCONT)
         # Until its script runs again, only the mount can stop the first server.
         wait_until((paused.log_path.parent / "refused").exists, "a write of the first server fails")
         os.killpg(paused.process.pid, signal.SIGCONT)
@@ -189,6 +195,23 @@ def test_paused_exporter_writes_nothing_after_its_successor(create_cluster, fuse
         assert (log := read_log()) == sorted(log)
         successor.process.terminate()
         assert successor.process.wait() == 0 and not successor.has_address()
+
+
+def test_lost_lock_stops_the_server_of_a_volume_that_requires_transactions(create_cluster, fuse, network):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    cluster.run("volume", "set", "shots", "--transactions", "required")
+    mount, other_mount = (cluster.mount("shots", "--io-timeout", 0) for _ in range(2))
+    lock_name = f".rowan-failover-{SHOTS_ADDRESS}"
+    cluster.run("transaction", "run", mount.path, "--", "touch", mount.path / lock_name)
+    service = FailoverService(network.hosts[0], SHOTS_ADDRESS, [mount.path], ["sleep", "infinity"], cluster.root)
+    try:
+        wait_until(service.has_address, "the server runs")
+        with pause_mount(mount):
+            subprocess.run(["flock", other_mount.path / lock_name, "true"], check=True)
+        wait_until(lambda: not service.has_address(), "the server stops")
+    finally:
+        service.destroy()
 
 
 def test_bad_arguments_are_refused(network, tmp_path):
