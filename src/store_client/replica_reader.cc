@@ -201,7 +201,9 @@ Task<> ReplicaReader::InterruptSlowFirstCalls() {
   while (true) {
     while (first_call_waiters_.empty()) co_await first_call_started_.Wait();
     Read& oldest = static_cast<Read&>(first_call_waiters_.front());
-    const Duration remaining = oldest.start_time + options_.min_hedge_delay - context_.runtime.Now();
+    const TimePoint now = context_.runtime.Now();
+    const Duration remaining =
+        oldest.start_time + options_.min_hedge_delay + context_.rpc_client.GetWriteInterval(now) - now;
     if (remaining > Duration::zero()) {
       co_await context_.runtime.Sleep(remaining);
     } else {
