@@ -60,6 +60,16 @@ The first guess of 10 ms came from the quarter of the farm, whose links had four
 Its three query loops were 73% busy at 489,000 queries per second, and a quarter of their time was page faults. Each write outdates a chunk of 2 KiB in every replica, and the old copy stayed
 in the cache until its eviction. `RecordCache::Discard` frees it at once. A busy shard now also gets all but two of its machine's cores, instead of half. [Its own packets](leader-packets.md) are paced too.
 
+The leader also wrote 38 checkpoints while its followers wrote 9, because it counted every published copy of a chunk as dirty bytes. It now counts an eighth.
+
+| 30,000 reads and 10,000 writes per second on a fragmented volume of 1 GiB, for 10 s; one run each | Page faults of the leader | Its memory, MB | Checkpoints |
+|---|---|---|---|
+| Before | 101,000 | 421 | 12 |
+| `Discard` | 44,000 | 246 | 12 |
+| Also, an eighth of the dirty bytes | 59,000 | 264 | 3 |
+
+The loops' CPU time did not differ by more than the noise of that busy machine. The rest of the shard's loop is flat, and mostly misses of the CPU's cache.
+
 ## A backlog after an outage
 
 All hosts reach the first gateway that returns. Advice moved only later requests, and a gateway that has just failed requests reports no load for 10 s, so after an outage there was none.

@@ -7,6 +7,9 @@
 namespace rowan {
 namespace {
 
+// With replicas, each step writes its changed records to the store. Without, they stay in the record cache until the
+// checkpoint. Counted fully, they would keep a busy leader writing checkpoints (journal/packet-pacing.md).
+constexpr uint64_t kPublishedBytesDivisor = 8;
 constexpr Duration kMinReopenDelay = 100ms;
 constexpr Duration kMaxReopenDelay = 5s;
 constexpr Duration kFullDiskRetryDelay = 100ms;
@@ -151,8 +154,10 @@ bool GroupRunner::IsCheckpointDue() const {
   if (state_->applied.index <= checkpoint_index) return false;
   const MemoryLog& log = core_->log();
   const uint64_t applied_bytes = log.GetBytesAfter(checkpoint_index) - log.GetBytesAfter(state_->applied.index);
+  const uint64_t dirty_bytes =
+      state_->cache.GetDirtyBytes() / (state_->cache.HasReplicas() ? kPublishedBytesDivisor : 1);
   return required_checkpoint_index_ > checkpoint_index ||
-         std::max<uint64_t>(applied_bytes, state_->cache.GetDirtyBytes()) >= host_.options.checkpoint_bytes ||
+         std::max(applied_bytes, dirty_bytes) >= host_.options.checkpoint_bytes ||
          host_.runtime.Now() - checkpoint_time_ >= host_.options.checkpoint_interval;
 }
 
