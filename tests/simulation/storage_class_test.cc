@@ -9,6 +9,7 @@ namespace rowan {
 namespace {
 
 using testing::Contains;
+using testing::ContainsRegex;
 using testing::Field;
 using testing::HasSubstr;
 using testing::Not;
@@ -209,6 +210,27 @@ TEST_F(StorageClassTest, OutageOfTheColdClassIsReportedAndSparesHotData) {
   EXPECT_TRUE(WaitForLiveBytes(default_stores_, 0));
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
   ExpectContent(client_->reader(), /*first_write_id=*/200);
+}
+
+TEST_F(StorageClassTest, FullColdClassIsReportedAndTakesMoreAfterItHasGrown) {
+  StartClasses();
+  const uint64_t default_capacity = std::exchange(cluster_->config().store.capacity_bytes, 8 * kMiB);
+  CutPowerAndRestart(cold_stores_);
+  ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+  cluster_->config().store.capacity_bytes = default_capacity;
+  for (uint64_t index = 0; index < 6; ++index) {
+    file_ = *Run(client_->CreateFile(std::to_string(index)));
+    WriteFile();
+  }
+  ASSERT_THAT(SetPolicy(), IsOk());
+  cluster_->RunFor(30s);
+  EXPECT_LT(GetColdBytes(), 6 * kFileBytes);
+  EXPECT_THAT(GetStatus().findings,
+              Contains(Field(&Problem::description, ContainsRegex("class cold: .*(full|space)"))));
+  ExpectContent(client_->reader());
+  CutPowerAndRestart(cold_stores_);
+  EXPECT_TRUE(WaitForLiveBytes(default_stores_, 0));
+  ExpectContent(client_->reader());
 }
 
 TEST_F(StorageClassTest, HotDataIsCompactedWhileTheColdClassIsDown) {

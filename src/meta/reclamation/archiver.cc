@@ -195,9 +195,8 @@ Task<Status> Archiver::ListAndMove(Pass& pass) {
 }
 
 bool Archiver::ShouldWaitForMore(Pass& pass, const MoveBatch& batch) const {
-  const Topology& topology = context_.cluster.topology();
   if (batch.storage_class != pass.goal.policy.storage_class || batch.byte_count >= kMaxBucketObjectBytes / 2 ||
-      pass.first_cold_time == WallTime::max() || !IsBucketClass(topology, batch.storage_class)) {
+      pass.first_cold_time == WallTime::max() || !batch.is_for_bucket) {
     return false;
   }
   const WallTime deadline = pass.first_cold_time + kMaxShortBatchDelay;

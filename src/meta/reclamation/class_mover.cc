@@ -26,12 +26,11 @@ constexpr Duration kCatalogTimeout = 1s;
 }  // namespace
 
 bool ClassMover::AddToBatch(const ObjectUsage& object, MoveBatch& batch) const {
+  if (batch.objects.empty()) batch.is_for_bucket = IsBucketClass(context_.cluster.topology(), batch.storage_class);
   const size_t byte_count = batch.byte_count + object.size;
-  if (byte_count > kMaxObjectBytes || batch.objects.size() >= kMaxStoreBatchObjects) {
-    if (byte_count > kMaxBucketObjectBytes || batch.objects.size() >= kMaxBucketBatchObjects ||
-        !IsBucketClass(context_.cluster.topology(), batch.storage_class)) {
-      return false;
-    }
+  if (byte_count > (batch.is_for_bucket ? kMaxBucketObjectBytes : kMaxObjectBytes) ||
+      batch.objects.size() == (batch.is_for_bucket ? kMaxBucketBatchObjects : kMaxStoreBatchObjects)) {
+    return false;
   }
   batch.objects.emplace_back(object.object, 0, object.size);
   batch.byte_count = byte_count;
@@ -75,6 +74,8 @@ Task<Semaphore::Permit> ClassMover::WaitForTurn(const MoveBatch& batch) {
 }
 
 Task<Status> ClassMover::Move(MoveBatch batch) {
+  // While the class cannot take the batch, its sources are neither read nor inspected.
+  ROWAN_CO_RETURN_IF_ERROR(ChoosePlacement(batch));
   const Status status = co_await ForwardToNewObject(batch);
   if (status.ok() || status.code == ErrorCode::kNoSpace || batch.objects.size() == 1) co_return status;
   std::vector<ObjectRange> readable_objects = co_await ListReadableObjects(context_, shard_, batch.objects);
@@ -85,18 +86,25 @@ Task<Status> ClassMover::Move(MoveBatch batch) {
   co_return status;
 }
 
-Result<PlacementChoice> ClassMover::ChoosePlacement(const MoveBatch& batch, StorageClassId id) {
+Result<PlacementChoice> ClassMover::ChoosePlacement(const MoveBatch& batch) {
   const Topology& topology = context_.cluster.topology();
-  if (IsBucketGroup(topology, id)) return PlacementChoice{id};
+  const std::optional<StorageClassId> id = FindStorageClassId(topology, batch.storage_class);
+  if (!id) return MakeError(ErrorCode::kUnavailable, "the class has no placement groups yet");
+  if (IsBucketGroup(topology, *id)) return PlacementChoice{*id};
   const bool is_coded =
       batch.redundancy == Redundancy::kAuto && GetCurrentDataFragmentCount(topology, batch.storage_class) > 1;
-  return rewriter_.payload().ChoosePlacement(batch.byte_count, is_coded ? Coding::kRequired : Coding::kNever,
-                                             batch.storage_class);
+  PayloadClient& payload = rewriter_.payload();
+  const Result<PlacementChoice> choice =
+      payload.ChoosePlacement(batch.byte_count, is_coded ? Coding::kRequired : Coding::kNever, batch.storage_class);
+  if (choice.ok() && payload.AreAllMembersReady(choice->placement.group())) return choice;
+  if (choice.ok() ? std::ranges::any_of(payload.ListMemberSpace(choice->placement.group()), &StoreSpace::is_full)
+                  : choice.code() == ErrorCode::kNoSpace) {
+    return MakeError(ErrorCode::kNoSpace, "its stores are full");
+  }
+  return MakeError(ErrorCode::kUnavailable, "each of its placement groups has a store that is down or unresponsive");
 }
 
 Task<Status> ClassMover::ForwardToNewObject(const MoveBatch& batch) {
-  const std::optional<StorageClassId> id = FindStorageClassId(context_.cluster.topology(), batch.storage_class);
-  if (!id) co_return MakeError(ErrorCode::kUnavailable, "the class has no placement groups yet");
   // Forwards take space on the shard.
   if (shard_.group().IsSpaceLow()) {
     co_return MakeError(ErrorCode::kNoSpace, "the disk of the leader of shard {} is nearly full", shard_.group().id());
@@ -111,7 +119,8 @@ Task<Status> ClassMover::ForwardToNewObject(const MoveBatch& batch) {
     live_batch.byte_count += usage.size;
   }
   if (sources.empty()) co_return {};
-  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, ChoosePlacement(live_batch, *id));
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, ChoosePlacement(live_batch));
+  const StorageClassId id = *FindStorageClassId(context_.cluster.topology(), batch.storage_class);
   // A rewrite that frees space in its class must also work in a full one.
   const bool may_grow = std::ranges::any_of(sources, [&](const ObjectRange& source) {
     return GetStorageClass(context_.cluster.topology(), source.object.placement.group()) != batch.storage_class ||
@@ -123,7 +132,7 @@ Task<Status> ClassMover::ForwardToNewObject(const MoveBatch& batch) {
                                                        /*verifies_target=*/true));
   ForwardObjects command{.node = context_.cluster.self().id,
                          .target = *target,
-                         .storage_class = *id,
+                         .storage_class = id,
                          .policy_revision = batch.policy_revision,
                          .is_recall = batch.storage_class.empty(),
                          .target_size = static_cast<uint32_t>(live_batch.byte_count)};

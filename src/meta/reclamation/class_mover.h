@@ -17,6 +17,7 @@ struct MoveBatch {
   LogIndex policy_revision;
   std::vector<ObjectRange> objects;  // Whole objects of one volume.
   size_t byte_count = 0;
+  bool is_for_bucket = false;
 };
 
 class ClassMover {
@@ -43,7 +44,7 @@ class ClassMover {
   Task<> RefreshLoad();
   size_t GetWindowBytes(const std::string& storage_class) const;
   Task<Status> ForwardToNewObject(const MoveBatch& batch);
-  Result<PlacementChoice> ChoosePlacement(const MoveBatch& batch, StorageClassId id);
+  Result<PlacementChoice> ChoosePlacement(const MoveBatch& batch);
 
   NodeContext context_;
   Shard& shard_;
