@@ -43,6 +43,8 @@ def test_show_is_archived_read_and_recalled(create_cluster, fuse):
     assert [(entry["name"], entry["layout"], entry["store_count"]) for entry in status["storage_classes"]] == [
         ("default", "copies", 3), ("hdd", "2+2", 5)]
     assert {node["name"]: node.get("class") for node in status["nodes"]}["hdd-0"] == "hdd"
+    assert cluster.run_json("fsck", "show")["class_bytes"] == {"hdd": total_bytes}
+    assert all("hdd" in cluster.run(*command).stdout for command in (["fsck"], ["volume", "usage"]))
     restart_gateway(cluster)
     clone_root = cluster.mount("sequel").path
     assert {name: (clone_root / name).read_bytes() for name in contents} == contents

@@ -5,6 +5,7 @@
 #include "admin/object_checker.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
+#include "payload/storage_classes.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/map_check.h"
@@ -41,6 +42,7 @@ Result<std::vector<VolumeInfo>> SelectVolumes(AdminClient& admin, const std::vec
 Json ConvertToJson(const VolumeCheckReport& report) {
   return {{"object_count", report.object_count},
           {"object_bytes", report.object_bytes},
+          {"class_bytes", report.class_bytes},
           {"stored_count", report.stored_count},
           {"stored_bytes", report.stored_bytes},
           {"lost_object_count", report.lost_object_count},
@@ -60,6 +62,7 @@ struct FsckReport {
   void AddVolume(const std::string& name, const VolumeCheckReport& report) {
     total.object_count += report.object_count;
     total.object_bytes += report.object_bytes;
+    for (const auto& [class_name, byte_count] : report.class_bytes) total.class_bytes[class_name] += byte_count;
     total.stored_count += report.stored_count;
     total.stored_bytes += report.stored_bytes;
     total.lost_object_count += report.lost_object_count;
@@ -90,6 +93,11 @@ struct FsckReport {
     Json json = ConvertToJson(total);
     json.update({{"affected_files", affected_files}, {"problems", problems}, {"volumes", volumes}});
     std::vector<std::string> lines{FormatTable(table)};
+    if (total.class_bytes.size() > total.class_bytes.count(std::string(kDefaultClassName))) {
+      for (const auto& [name, byte_count] : total.class_bytes) {
+        lines.push_back(fmt::format("Checked {} in class {}.", FormatSize(byte_count), name));
+      }
+    }
     for (const std::string& path : affected_files) lines.push_back(fmt::format("Lost data in {:?}", path));
     lines.insert(lines.end(), problems.begin(), problems.end());
     if (GetVerdict().ok()) {
