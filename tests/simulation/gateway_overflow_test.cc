@@ -255,6 +255,12 @@ TEST_F(GuessCreditTest, HostsThatCompeteForASiteWasteLittle) {
   cluster_.RunFor(15s);
   // The first replies show no competitors yet, so some hosts exceed 2.5 MiB. Without the rule, all spend their credit.
   EXPECT_LT(cluster_.GetMetric("client_prefetched_bytes_total"), kHostCount * ReleaseContent::kInitialCreditBytes / 2);
+  std::vector<uint64_t> byte_counts;
+  for (size_t index = 0; index < kHostCount; ++index) {
+    byte_counts.push_back(cluster_.GetMetric("client_prefetched_bytes_total", fmt::format("host-{}", index)));
+  }
+  std::ranges::sort(byte_counts);
+  EXPECT_LT(byte_counts[kHostCount / 2], 3 * kMiB) << "the median host";
 }
 
 TEST_F(GatewayOverflowTest, RemoteHostsDoNotUseGateways) {
