@@ -54,6 +54,7 @@ Task<Result<std::unique_ptr<MapStore>>> MapStore::Open(Runtime& runtime, const S
 Task<Result<std::unique_ptr<MapStore>>> MapStore::OpenExisting(Runtime& runtime, const SiteOptions& options,
                                                                uint64_t payload_index_id) {
   ROWAN_CO_ASSIGN_OR_RETURN(auto backing_store, co_await runtime.disk().OpenKeyValueStore(kDirectory, {}));
+  ROWAN_CO_RETURN_IF_ERROR(co_await backing_store->Sync());  // On a full disk it may have opened read-only.
   std::unique_ptr<MapStore> maps(new MapStore(runtime, options, std::move(backing_store)));
   ROWAN_CO_RETURN_IF_ERROR(maps->Load(payload_index_id));
   co_return maps;

@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from harness.processes import ROWAN_BINARY
 from space_support import fill_file_system
 from workload import (CODING_OVERHEAD, MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data,
                       get_status, restart_nodes, start_workload, wait_until_consistent, write_files)
@@ -277,8 +276,6 @@ def test_meta_server_restarts_repeatedly_on_ext4_whose_reserved_blocks_are_full(
         assert not [line for line in cluster.read_logs()["meta-2"] if "cannot open" in line]
 
 
-@pytest.mark.xfail(reason="gate10-5: the freed reserve returns to the reserved blocks", raises=AssertionError,
-                   strict=False)
 def test_unprivileged_store_restarts_on_ext4_whose_reserved_blocks_are_full(ext4_cluster):
     cluster, directory = ext4_cluster
     cluster.stop_node("store-2")
@@ -349,7 +346,6 @@ def test_site_restarts_and_serves_on_a_full_disk(create_cluster, fuse, tmp_path,
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small file system needs root")
-@pytest.mark.xfail(reason="core7-5: a store cannot start without free space", raises=AssertionError, strict=False)
 def test_store_starts_after_another_program_has_taken_its_reserve(request, tmp_path, create_cluster, fuse):
     cluster = create_cluster("--stores", 3, "--gateways", 1)
     cluster.stop()
@@ -360,17 +356,23 @@ def test_store_starts_after_another_program_has_taken_its_reserve(request, tmp_p
     (node_directory / "data").symlink_to(tmp_path / "data")
     cluster.start()
     cluster.run("volume", "create", "files")
-    write_files(cluster.mount("files").path, 10)
+    files = write_files(cluster.mount("files").path, 10)
+    wait_until_consistent(cluster)
     wait_until((tmp_path / "data/objects/reserve-inodes").exists, "store-2 has its reserve")
     cluster.stop_node("store-2")
     # As if the other program took the space of the reserve as soon as the store deletes it.
     (tmp_path / "data/objects/reserve").unlink()
     fill_file_system(tmp_path)
-    log_path = cluster.root / "restart.log"
-    with open(log_path, "w") as log, \
-            subprocess.Popen([ROWAN_BINARY, "serve", node_directory / "node.toml"], stderr=log) as store:
-        try:
-            wait_until(lambda: store.poll() is not None or "serves on" in log_path.read_text(), "store-2 starts")
-            assert store.poll() is None, log_path.read_text()
-        finally:
-            store.terminate()
+    check_store_starts(cluster, "store-2")
+    cluster.kill_nodes("store-0", "store-1")
+    verify_files(cluster, files)
+
+    [manifest_name_path] = (tmp_path / "data/objects").glob("*/CURRENT")
+    manifest_name = manifest_name_path.read_text()
+    (tmp_path / "filler").unlink()
+    cluster.start_node("store-0")
+    files |= write_files(cluster.mount("files", *WAIT_FOREVER).path, 4, seed="new")
+    wait_until(lambda: manifest_name_path.read_text() != manifest_name, "the index is writable again", TIMEOUT)
+    cluster.kill_nodes("store-0")
+    restart_nodes(cluster, "store-2")
+    verify_files(cluster, files)

@@ -11,6 +11,7 @@ ample space.
 
 **Test.** `test_store_restarts_repeatedly_on_a_file_system_that_stays_full`.
 
-**Open.** The other program can take the space while the index is being opened, and each start keeps a little of it. A store without
-a reserve cannot start. Serving reads from an index that is opened read-only has not been attempted. The expected failure is
-`test_store_starts_after_another_program_has_taken_its_reserve`.
+**Second fix.** The other program could still take the space while the index was being opened, and each start kept a little of it. A store now opens its
+index read-only if there is no room for a manifest, and each checkpoint tries to open it for writing. Until then its changes stay in memory, as on a disk that
+fills while it runs. The reserve remains for an index that must be created. `test_store_starts_after_another_program_has_taken_its_reserve` reads from
+such a store alone, and sees it recover.

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <cstring>
 #include <map>
@@ -246,13 +247,29 @@ class RocksDbSnapshot final : public ReadOnlyStore {
   rocksdb::ManagedSnapshot snapshot_;
 };
 
+struct OpenDatabase {
+  std::unique_ptr<rocksdb::DB> database;
+  std::unique_ptr<RequestedCompaction> compaction;  // Null if it is read-only.
+};
+
+Result<OpenDatabase> OpenWritable(EventLoop& loop, const std::string& directory, const KeyValueStoreOptions& options) {
+  rocksdb::Options database_options = MakeOptions(options);
+  auto compaction = std::make_unique<RequestedCompaction>(loop, directory, database_options);
+  rocksdb::DB* database = nullptr;
+  ROWAN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
+  return OpenDatabase{std::unique_ptr<rocksdb::DB>(database), std::move(compaction)};
+}
+
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database, std::unique_ptr<RequestedCompaction> compaction)
-      : database_(std::move(database)),
-        compaction_(std::move(compaction)),
+  RocksDbStore(EventLoop& loop, const KeyValueStoreOptions& options, OpenDatabase opened)
+      : loop_(loop),
+        options_(options),
+        database_(opened.database.get()),
         writer_(loop, "rocksdb-write", 1),
-        readers_(loop, "rocksdb-read", kMaxReaderThreadCount) {}
+        readers_(loop, "rocksdb-read", kMaxReaderThreadCount) {
+    (opened.compaction ? writable_ : read_only_) = std::move(opened);
+  }
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
     return ReadValue(key, rocksdb::kReadAllTier);
@@ -262,13 +279,13 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
-    return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kReadAllTier);
+    return std::make_unique<RocksDbIterator>(GetDatabase(), begin, end, rocksdb::kReadAllTier);
   }
   std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
-    return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kBlockCacheTier, &empty_ranges_);
+    return std::make_unique<RocksDbIterator>(GetDatabase(), begin, end, rocksdb::kBlockCacheTier, &empty_ranges_);
   }
 
-  std::unique_ptr<KeyValueStore> CreateSnapshot() override { return std::make_unique<RocksDbSnapshot>(*database_); }
+  std::unique_ptr<KeyValueStore> CreateSnapshot() override { return std::make_unique<RocksDbSnapshot>(GetDatabase()); }
 
   Task<> LoadIntoCache(std::vector<KeyValueRead> reads) override {
     std::vector<Future<bool>> completions;
@@ -304,14 +321,14 @@ class RocksDbStore final : public KeyValueStore {
 
   Task<Result<std::unique_ptr<KeyValueExport>>> ExportFiles() override {
     ROWAN_CO_ASSIGN_OR_RETURN(RocksDbFiles files, co_await writer_.Run([this, export_id = ++export_count_] {
-      return LinkRocksDbFiles(*database_, export_id);
+      return LinkRocksDbFiles(GetDatabase(), export_id);
     }));
     co_return MakeRocksDbExport(std::move(files), readers_, VerifyTable);
   }
 
   uint64_t EstimateFileBytes() override {
     uint64_t byte_count = 0;
-    return database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count) ? byte_count : 0;
+    return GetDatabase().GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count) ? byte_count : 0;
   }
 
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override {
@@ -328,11 +345,24 @@ class RocksDbStore final : public KeyValueStore {
     return writer_.Run([this] { return VerifyNextTable(); });
   }
 
-  Status RequestCompaction() override { return ConvertStatus(compaction_->Request(*database_), database_->GetName()); }
+  Status RequestCompaction() override {
+    if (database_ == read_only_.database.get()) return MakeError(ErrorCode::kNoSpace, "the store is open read-only");
+    return ConvertStatus(writable_.compaction->Request(GetDatabase()), GetDatabase().GetName());
+  }
 
  private:
+  rocksdb::DB& GetDatabase() const { return *database_; }
+
+  // Only on `writer_`.
+  Status EnsureWritable() {
+    if (writable_.database) return {};
+    ROWAN_ASSIGN_OR_RETURN(writable_, OpenWritable(loop_, GetDatabase().GetName(), options_));
+    database_ = writable_.database.get();
+    return {};
+  }
+
   Result<std::optional<std::string>> ReadValue(std::string_view key, rocksdb::ReadTier tier) {
-    ROWAN_ASSIGN_OR_RETURN(std::optional<std::string> value, GetValue(*database_, MakeReadOptions(tier), key));
+    ROWAN_ASSIGN_OR_RETURN(std::optional<std::string> value, GetValue(GetDatabase(), MakeReadOptions(tier), key));
     // This tier also reports a table that is not open as a success with an empty value.
     return value == "" && tier != rocksdb::kReadAllTier ? ReadValue(key, rocksdb::kReadAllTier) : std::move(value);
   }
@@ -342,7 +372,7 @@ class RocksDbStore final : public KeyValueStore {
       std::ignore = ReadValue(read.key, rocksdb::kReadAllTier);
       return;
     }
-    RocksDbIterator iterator(*database_, read.key, *read.scan_end, rocksdb::kReadAllTier, &empty_ranges_);
+    RocksDbIterator iterator(GetDatabase(), read.key, *read.scan_end, rocksdb::kReadAllTier, &empty_ranges_);
     for (size_t byte_count = 0; iterator.is_valid() && byte_count < kScanReadAheadBytes; iterator.Next()) {
       byte_count += iterator.key().size() + iterator.value().size();
     }
@@ -359,7 +389,7 @@ class RocksDbStore final : public KeyValueStore {
     // The iterator's snapshot must be the state at the announcement.
     std::unique_lock lock(write_mutex_);
     const uint64_t id = empty_ranges_.AnnounceRange(begin, end);
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    const std::unique_ptr<rocksdb::Iterator> iterator(GetDatabase().NewIterator(options));
     lock.unlock();
     iterator->Seek(begin);
     if (iterator->status().ok()) {
@@ -370,10 +400,11 @@ class RocksDbStore final : public KeyValueStore {
   // Reads only cached blocks. Unlike DB::KeyMayExist, it does not take an error for absence.
   bool IsKnownAbsent(std::string_view key) const {
     std::string value;
-    return database_->Get(MakeReadOptions(rocksdb::kBlockCacheTier), key, &value).IsNotFound();
+    return GetDatabase().Get(MakeReadOptions(rocksdb::kBlockCacheTier), key, &value).IsNotFound();
   }
 
   Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {
+    ROWAN_RETURN_IF_ERROR(EnsureWritable());
     rocksdb::WriteBatch batch;
     absl::flat_hash_set<std::string_view> written_keys;
     // As a checkpoint's are. No key is then repeated.
@@ -384,24 +415,25 @@ class RocksDbStore final : public KeyValueStore {
       // scans and trigger compactions.
       if (!value && !written_keys.contains(key) && IsKnownAbsent(key)) continue;
       if (value && !is_ascending) written_keys.insert(key);
-      ROWAN_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key), database_->GetName()));
+      ROWAN_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key), GetDatabase().GetName()));
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     const std::lock_guard lock(write_mutex_);
     empty_ranges_.RecordUpdates(updates);
-    const rocksdb::Status status = database_->Write(options, &batch);
-    compaction_->RecordWrite(batch.HasDelete());
-    return ConvertStatus(status, database_->GetName());
+    const rocksdb::Status status = GetDatabase().Write(options, &batch);
+    writable_.compaction->RecordWrite(batch.HasDelete());
+    return ConvertStatus(status, GetDatabase().GetName());
   }
 
   // RocksDB recovers from a full disk by itself. But in version 7.8, Flush from then on returns success without
   // waiting, so only the memtable count proves durability. No write can add a memtable meanwhile.
   Status FlushMemtables() {
+    ROWAN_RETURN_IF_ERROR(EnsureWritable());
     while (true) {
-      ROWAN_RETURN_IF_ERROR(ConvertStatus(database_->Flush({}), database_->GetName()));
+      ROWAN_RETURN_IF_ERROR(ConvertStatus(GetDatabase().Flush({}), GetDatabase().GetName()));
       uint64_t unflushed_count = 0;
-      ROWAN_CHECK(database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &unflushed_count));
+      ROWAN_CHECK(GetDatabase().GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &unflushed_count));
       if (unflushed_count == 0) return {};
       std::this_thread::sleep_for(kFlushPollInterval);
     }
@@ -409,7 +441,7 @@ class RocksDbStore final : public KeyValueStore {
 
   // One table at a time, because DB::VerifyChecksum cannot be interrupted and would delay closing the store.
   Result<bool> VerifyNextTable() {
-    if (unverified_tables_.empty()) database_->GetLiveFilesMetaData(&unverified_tables_);
+    if (unverified_tables_.empty()) GetDatabase().GetLiveFilesMetaData(&unverified_tables_);
     if (unverified_tables_.empty()) return true;
     const std::string path = unverified_tables_.back().db_path + unverified_tables_.back().name;
     unverified_tables_.pop_back();
@@ -418,8 +450,11 @@ class RocksDbStore final : public KeyValueStore {
     return unverified_tables_.empty();
   }
 
-  const std::unique_ptr<rocksdb::DB> database_;
-  const std::unique_ptr<RequestedCompaction> compaction_;
+  EventLoop& loop_;
+  const KeyValueStoreOptions options_;
+  OpenDatabase read_only_;  // It stays open for the reads that have begun before EnsureWritable.
+  OpenDatabase writable_;
+  std::atomic<rocksdb::DB*> database_;
   std::vector<rocksdb::LiveFileMetaData> unverified_tables_;  // Of the current pass. Only `writer_` uses it.
   uint64_t export_count_ = 0;
   std::mutex write_mutex_;
@@ -442,12 +477,15 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const s
     if (name.ends_with(".sst")) ROWAN_RETURN_IF_ERROR(CheckTableProperties(fmt::format("{}/{}", directory, name)));
   }
   RemoveRocksDbExports(directory, file_names);
-  rocksdb::Options database_options = MakeOptions(options);
-  auto compaction = std::make_unique<RequestedCompaction>(loop, directory, database_options);
-  rocksdb::DB* database = nullptr;
-  ROWAN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(database_options, directory, &database), directory));
-  return std::unique_ptr<KeyValueStore>(
-      std::make_unique<RocksDbStore>(loop, std::unique_ptr<rocksdb::DB>(database), std::move(compaction)));
+  Result<OpenDatabase> opened = OpenWritable(loop, directory, options);
+  // Opening writes a manifest. Without room for that, reads work, and each Write and Sync tries again. A member of a
+  // Raft group could not apply entries that way.
+  if (rocksdb::DB* database = nullptr; opened.code() == ErrorCode::kNoSpace && !options.is_group_store &&
+                                       rocksdb::DB::OpenForReadOnly(MakeOptions(options), directory, &database).ok()) {
+    opened = OpenDatabase{std::unique_ptr<rocksdb::DB>(database)};
+  }
+  ROWAN_RETURN_IF_ERROR(opened);
+  return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(loop, options, *std::move(opened)));
 }
 
 }  // namespace rowan
