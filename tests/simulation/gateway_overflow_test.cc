@@ -37,7 +37,7 @@ struct WaveResult {
 
 class GatewayOverflowTest : public testing::Test {
  protected:
-  GatewayOverflowTest() : cluster_({.gateway_count = 3, .site_count = 2}) {
+  explicit GatewayOverflowTest(size_t gateway_count = 3) : cluster_({.gateway_count = gateway_count, .site_count = 2}) {
     cluster_.CreateVolume(kChannel);
     file_ = PublishFile(kChannel);
   }
@@ -115,6 +115,22 @@ class GatewayOverflowTest : public testing::Test {
     return result;
   }
 
+  int64_t CountGatewaysThatServeOnePart() {
+    AddHosts(kHostCount);
+    SetLinks(NodeKind::kSite, kServerLink);
+    RunWave(1s);
+    file_ = PublishFile(kChannel);
+    file_.attributes.size = kMiB;
+    std::map<std::string, uint64_t> read_counts;
+    for (const std::string& name : cluster_.ListNodes(NodeKind::kGateway)) {
+      read_counts[name] = cluster_.GetMetric("gateway_reads_total", name);
+    }
+    RunWave(1s);
+    return std::ranges::count_if(read_counts, [&](const auto& entry) {
+      return cluster_.GetMetric("gateway_reads_total", entry.first) > entry.second;
+    });
+  }
+
   std::deque<RenderHost> hosts_;
   SimulatedCluster cluster_;
   uint64_t last_write_id_ = 0;
@@ -140,22 +156,14 @@ TEST_F(GatewayOverflowTest, GatewaysTakeReadsOnlyWhileTheSiteQueues) {
   EXPECT_FALSE(hosts_.front().content->AreSitesBusy());
 }
 
-TEST_F(GatewayOverflowTest, HostsChooseTheSameGatewayForAPartOfAFile) {
-  AddHosts(kHostCount);
-  SetLinks(NodeKind::kSite, kServerLink);
-  RunWave(1s);
-  file_ = PublishFile(kChannel);
-  file_.attributes.size = kMiB;
-  std::map<std::string, uint64_t> read_counts;
-  for (const std::string& name : cluster_.ListNodes(NodeKind::kGateway)) {
-    read_counts[name] = cluster_.GetMetric("gateway_reads_total", name);
-  }
-  RunWave(1s);
-  const auto has_served = [&](const auto& entry) {
-    return cluster_.GetMetric("gateway_reads_total", entry.first) > entry.second;
-  };
-  EXPECT_EQ(std::ranges::count_if(read_counts, has_served), 1);
-}
+TEST_F(GatewayOverflowTest, HostsChooseTheSameGatewayForAPartOfAFile) { EXPECT_EQ(CountGatewaysThatServeOnePart(), 1); }
+
+class ManyGatewaysTest : public GatewayOverflowTest {
+ protected:
+  ManyGatewaysTest() : GatewayOverflowTest(/*gateway_count=*/12) {}
+};
+
+TEST_F(ManyGatewaysTest, OneGatewayInSixCachesAPartOfAFile) { EXPECT_EQ(CountGatewaysThatServeOnePart(), 2); }
 
 TEST_F(GatewayOverflowTest, BusierGatewaysGetOnlySamples) {
   AddHosts(kHostCount);
