@@ -206,6 +206,7 @@ TEST_F(StorageClassTest, OutageOfTheColdClassIsReportedAndSparesHotData) {
   cluster_->RunFor(20s);
   EXPECT_THAT(GetStatus().findings,
               Contains(Field(&Problem::description, HasSubstr("volume shots cannot move to class cold"))));
+  EXPECT_THAT(GetStatus().problems, Contains(HasSubstr("cannot be read from class cold")));
   for (const std::string& name : cold_stores_) cluster_->StartNode(name);
   EXPECT_TRUE(WaitForLiveBytes(default_stores_, 0));
   EXPECT_THAT(WaitForCleanStorage(), IsOk());

@@ -296,7 +296,7 @@ class Diagnosis {
     bool is_any_overwritable = false;
     size_t degraded_count = 0;
     size_t critical_count = 0;
-    size_t unreadable_count = 0;
+    std::map<std::string, size_t> unreadable_counts;  // By storage class.
     bool is_any_writable = false;
     for (const PlacementGroup& group : state_.topology.placement_groups) {
       // Until a change has finished, the data is on the previous members.
@@ -305,15 +305,15 @@ class Diagnosis {
       degraded_count += down_count == 1 && (std::ranges::any_of(group.stores, is_dead) ||
                                             std::ranges::any_of(group.previous_stores, is_dead));
       critical_count += down_count == 2;
-      unreadable_count += down_count > 2;
+      if (down_count > 2) ++unreadable_counts[group.storage_class];
       if (!group.storage_class.empty()) continue;
       is_any_writable |= !group.is_closed && std::ranges::count_if(group.stores, is_unwritable) <= 1;
       is_any_overwritable |= !group.is_closed && std::ranges::count_if(group.stores, refuses_all_writes) <= 1;
     }
     const size_t group_count = status_.placement_group_count;
-    if (unreadable_count > 0) {
-      AddProblem(kUnavailable, "the data of {} of {} placement groups cannot be read; start the stores that are down",
-                 unreadable_count, group_count);
+    for (const auto& [storage_class, count] : unreadable_counts) {
+      AddProblem(kUnavailable, "the data of {} of {} placement groups cannot be read{}; start the stores that are down",
+                 count, group_count, storage_class.empty() ? "" : " from class " + storage_class);
     }
     if (!is_any_writable && is_any_overwritable) {
       AddProblem(kUnavailable,
