@@ -288,8 +288,11 @@ Task<> FaultInjector::DelayDisk() {
   const Duration latency = random_.DrawDuration(5ms, 2s);
   LogInfo("fault: disk latency of {} s on {}", ConvertToSeconds(latency), host.name());
   host.SetDiskLatency(latency);
+  load_.context().slow_disk_end_times[host.name()] = TimePoint::max();
   co_await WaitForFaultDuration();
   host.SetDiskLatency(kNormalLatency);
+  // The operation in progress keeps its latency.
+  load_.context().slow_disk_end_times[host.name()] = cluster_.runtime().Now() + latency;
 }
 
 Task<> FaultInjector::FailDisk() {

@@ -34,6 +34,8 @@ class WorkloadContext {
   // While set, every error is a violation.
   bool expects_success = false;
   bool allows_full_disks = false;
+  // By host: until then its disk is slow, so that saving its floor may exceed its io_timeout.
+  std::map<std::string, TimePoint> slow_disk_end_times;
   // Set when the workloads should end their long operations.
   bool is_stopping = false;
   // Notified when a change is acknowledged, so that other clients read at the moment at which a cache would be stale.
