@@ -82,6 +82,15 @@ Result<uint64_t> ParseOwnerMarker(std::string_view marker) {
   return token;
 }
 
+uint64_t ComputeTagDigest(std::string_view segments) {
+  uint64_t digest = 0;
+  for (size_t offset = 0; offset < segments.size(); offset += kEncryptedSegmentBytes) {
+    const std::string_view segment = segments.substr(offset, kEncryptedSegmentBytes);
+    digest ^= ComputeChecksum(segment.substr(segment.size() - std::min(segment.size(), kSegmentTagBytes)));
+  }
+  return digest;
+}
+
 SegmentCipher::SegmentCipher(std::string_view class_key, const ObjectId& object) {
   const std::string label = "rowan object 1 " + FormatObjectName(object);
   ROWAN_CHECK(HMAC(EVP_sha256(), class_key.data(), static_cast<int>(class_key.size()), GetBytes(label.data()),

@@ -45,6 +45,9 @@ std::string FormatOwnerMarker(uint64_t token);
 // kCorrupt unless FormatOwnerMarker can return `marker`.
 Result<uint64_t> ParseOwnerMarker(std::string_view marker);
 
+// The XOR of the checksums of the tags of consecutive `segments`. Nonces are random, so it differs between two puts.
+uint64_t ComputeTagDigest(std::string_view segments);
+
 class SegmentCipher {
  public:
   SegmentCipher(std::string_view class_key, const ObjectId& object);

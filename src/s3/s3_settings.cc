@@ -44,7 +44,7 @@ Result<S3Url> ParseS3Url(std::string_view url) {
                      "digits and . _ - in its names",
                      url);
   }
-  S3Url parsed{match[1], match[4].length() == 0 ? "" : match[4].str().substr(1) + "/", "us-east-1"};
+  S3Url parsed{match[1], match[4].length() == 0 ? "" : match[4].str().substr(1) + "/"};
   const std::string host = match[2];
   if (std::smatch region;
       std::regex_match(host, region, std::regex(R"(s3\.(?:dualstack\.)?([a-z0-9-]+)\.amazonaws\.com(\.cn)?)"))) {

@@ -11,7 +11,7 @@ namespace rowan {
 struct S3Url {
   std::string bucket_url;  // SCHEME://HOST[:PORT]/BUCKET
   std::string prefix;      // Empty, or it ends with a slash.
-  std::string region;      // The one that an Amazon host name contains, and otherwise us-east-1.
+  std::string region;      // The one that an Amazon host name contains; otherwise empty.
 };
 
 // Accepts http[s]://HOST[:PORT]/BUCKET[/PREFIX], with a path that needs no percent-encoding.

@@ -59,7 +59,10 @@ Task<> ObjectInspector::InspectInBucket(std::string description, std::vector<Nod
   const InspectS3ObjectRequest request{inspection.usage.object, verifies_checksums_};
   Result<CopyInfo> copy;
   for (size_t index = 0; index < stores.size() && !copy.ok() && !store_failures_.contains(description); ++index) {
-    copy = co_await rpc_client_.Call(stores[index].address, request, kS3TransferTimeout, silence_timeout_);
+    const auto response =
+        co_await rpc_client_.Call(stores[index].address, request, kS3TransferTimeout, silence_timeout_);
+    const Status error = response.ok() ? response->status : response.status();
+    copy = error.ok() ? Result<CopyInfo>(response->copy) : error;
   }
   if (!copy.ok()) {
     store_failures_.try_emplace(description, copy.status());

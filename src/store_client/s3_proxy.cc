@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxStoresPerRead = 3;
 // The part of a read's timeout that is left for the store's reply.
 constexpr Duration kReplyDuration = 300ms;
+// More would all finish at once, and then leave the uplink idle while they are read back.
+constexpr size_t kMaxConcurrentUploadCount = 4;
 
 }  // namespace
 
@@ -30,6 +32,9 @@ std::vector<NodeInfo> ListS3Proxies(const Topology& topology, const ObjectId& ob
   for (const auto& rank : ranks) stores.push_back(topology.nodes.at(std::get<NodeId>(rank)));
   return stores;
 }
+
+S3Proxy::S3Proxy(NodeContext context, const PayloadOptions& options, StoreHealth& health)
+    : context_(context), options_(options), health_(health), upload_permits_(kMaxConcurrentUploadCount) {}
 
 template <typename Request>
 Task<Result<typename Request::Response>> S3Proxy::CallStore(NodeInfo store, Request request, Duration timeout) {
@@ -63,11 +68,22 @@ Task<Result<BufferList>> S3Proxy::ReadRange(ObjectRange range) {
 }
 
 Task<Status> S3Proxy::PutObject(PutS3ObjectRequest request) {
-  const std::vector<NodeInfo> stores = ListStores(request.target, 1);
+  Semaphore::Permit permit = co_await upload_permits_.Acquire();
+  const ObjectId object = request.target;
+  const std::vector<NodeInfo> stores = ListStores(object, 1);
   if (stores.empty()) co_return MakeError(ErrorCode::kUnavailable, "the cluster has no store");
-  ROWAN_CO_ASSIGN_OR_RETURN(const PutS3ObjectResponse response,
+  ROWAN_CO_ASSIGN_OR_RETURN(const PutS3ObjectResponse put,
                             co_await CallStore(stores.front(), std::move(request), kS3TransferTimeout));
-  co_return response.status;
+  ROWAN_CO_RETURN_IF_ERROR(put.status);
+  permit = {};
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const InspectS3ObjectResponse stored,
+      co_await CallStore(stores.front(), InspectS3ObjectRequest{object, /*verifies_content=*/true},
+                         kS3TransferTimeout));
+  ROWAN_CO_RETURN_IF_ERROR(stored.status);
+  if (stored.copy.state == CopyState::kPresent && stored.digest == put.digest) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable, "the bucket has confirmed the put of object {}, but returns {}", object,
+                      stored.copy.state == CopyState::kMissing ? "nothing" : "wrong bytes");
 }
 
 Task<> S3Proxy::QueueDeletions(std::vector<ObjectId> objects) {

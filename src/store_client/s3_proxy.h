@@ -18,12 +18,11 @@ std::vector<NodeInfo> ListS3Proxies(const Topology& topology, const ObjectId& ob
 
 class S3Proxy {
  public:
-  S3Proxy(NodeContext context, const PayloadOptions& options, StoreHealth& health)
-      : context_(context), options_(options), health_(health) {}
+  S3Proxy(NodeContext context, const PayloadOptions& options, StoreHealth& health);
 
   // Errors: kNotFound if the bucket says that it lacks the object, and kUnavailable within PayloadOptions::timeout.
   Task<Result<BufferList>> ReadRange(ObjectRange range);
-  // It takes as long as the link needs.
+  // Succeeds once every byte has been read back. It takes as long as the link needs.
   Task<Status> PutObject(PutS3ObjectRequest request);
   // `objects` is not empty. It does not wait for the bucket and cannot fail, so that an outage stops no deletion on the
   // stores.
@@ -39,6 +38,7 @@ class S3Proxy {
   NodeContext context_;
   const PayloadOptions& options_;
   StoreHealth& health_;
+  Semaphore upload_permits_;
 };
 
 }  // namespace rowan

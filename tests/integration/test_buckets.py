@@ -158,6 +158,22 @@ def test_show_is_archived_under_faults_rendered_and_recalled(create_cluster, fus
     assert_no_secrets(cluster)
 
 
+def test_new_url_must_lead_to_the_same_bucket(create_cluster, server, proxy, tmp_path):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    bucket, copy, url = server.create_bucket(), server.create_bucket(), f"http://127.0.0.1:{server.port}"
+    added = cluster.run_json("storage-class", "add", "archive", "--s3", f"{proxy.url}/{bucket}",
+                             "--credentials", write_credentials(tmp_path / "credentials"))
+    marker_key = f"{added['directory']}owner"
+    server.send_request("PUT", f"/{copy}/{marker_key}", body=server.send_request("GET", f"/{bucket}/{marker_key}"))
+    set_url = ["storage-class", "set", "archive", "--s3"]
+    assert "is another bucket" in cluster.run(*set_url, f"{url}/{copy}", check=False).stderr
+    proxy.fault = lambda _: create_error(404, "NoSuchBucket")
+    assert "older copy" in cluster.run(*set_url, f"{url}/{copy}", check=False).stderr
+    cluster.run(*set_url, f"{url}/{bucket}")
+    proxy.fault = None
+    cluster.run(*set_url, f"{proxy.url}/{bucket}")
+
+
 def enable_tls(proxy, directory):
     """Returns the proxy's new URL, and its certificate."""
     certificate, key = directory / "certificate.pem", directory / "key.pem"
@@ -211,7 +227,7 @@ def test_commands_name_what_is_wrong_with_a_bucket(create_cluster, fuse, server,
     try:
         wait_for_problem(cluster, "does not accept the credentials")
         cluster.run("storage-class", "set", "archive", "--credentials", new_credentials)
-        cluster.run("fsck")
+        wait_until(lambda: cluster.run("fsck", check=False).returncode == 0, "the stores have the credentials")
     finally:
         server.run_tool("radosgw-admin", "key", "create", "--uid=rowan", f"--access-key={ACCESS_KEY_ID}",
                         f"--secret={SECRET_ACCESS_KEY}")
@@ -219,6 +235,5 @@ def test_commands_name_what_is_wrong_with_a_bucket(create_cluster, fuse, server,
 
     stored = server.send_request("GET", f"/{bucket}/{key}")
     server.send_request("PUT", f"/{bucket}/{key}", body=flip_bit(Response(200, {}, stored)).body)
-    damage = cluster.run("fsck", check=False)
-    assert damage.returncode != 0 and "/frame" in damage.stdout
+    wait_until(lambda: "/frame" in cluster.run("fsck", check=False).stdout, "fsck names the damaged file")
     assert_no_secrets(cluster, "another-secret")

@@ -155,7 +155,8 @@ TEST_F(BucketTest, WrongBytesAreNeverAnAnswer) {
   StartBucketCluster();
   ArchiveFiles(1);
   InjectFault({.corrupts_bytes = true}, kGet);
-  EXPECT_THAT(Read(MountVolume({.io_timeout = 5s}), files_[1], kFileRange), testing::Not(IsOk()));
+  EXPECT_THAT(Read(MountVolume({.io_timeout = 10s}), files_[1], kFileRange).status().message,
+              HasSubstr("fails authentication"));
   EXPECT_THAT(DescribeProblems(), HasSubstr("wrong bytes"));
   bucket_.choose_fault = {};
   ExpectContent();

@@ -16,6 +16,7 @@ from harness.s3_proxy import S3Proxy
 from harness.s3_server import S3Server, write_credentials
 
 MIB = 1 << 20
+QUIET_SECONDS = 10  # Until then a short object waits for more data.
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -86,6 +87,7 @@ def main() -> None:
         def check_files() -> None:
             assert compute_digest([reader.path / name for name in names]) == digest, "the files differ"
 
+        time.sleep(QUIET_SECONDS)
         with measure_phase("archive", byte_count, proxy):
             cluster.run("volume", "set", "show", "--cold-class", "archive", "--cold-after", 0)
             wait_until(lambda: cluster.run_json("volume", "show", "show")["class_bytes"]["default"] == 0,

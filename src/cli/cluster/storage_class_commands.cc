@@ -13,10 +13,13 @@
 namespace rowan {
 namespace {
 
+constexpr char kDefaultRegion[] = "us-east-1";
 constexpr size_t kMaxCredentialsBytes = 64 * kKiB;
 constexpr size_t kMaxCaBytes = 512 * kKiB;
 constexpr Duration kProbeTimeout = 90s;
 constexpr Duration kSweepTimeout = 10min;
+constexpr Duration kMarkerChangeTimeout = 4 * kOwnerTokenInterval;
+constexpr Duration kMarkerPollInterval = 1s;
 
 struct AccessArguments {
   std::string name;
@@ -41,7 +44,7 @@ struct AccessArguments {
     if (!url.empty()) {
       ROWAN_ASSIGN_OR_RETURN(const S3Url parsed, ParseS3Url(url));
       access.url = url;
-      access.region = parsed.region;
+      if (!parsed.region.empty()) access.region = parsed.region;
     }
     if (!region.empty()) {
       ROWAN_RETURN_IF_ERROR(ValidateS3Region(region));
@@ -88,10 +91,35 @@ Result<std::pair<PlacementGroupId, S3Class>> FetchS3Class(AdminClient& admin, co
   return MakeError(ErrorCode::kNotFound, "no storage class named {:?} is a bucket", name);
 }
 
-Status ProbeBucket(AdminClient& admin, const ProbeS3ClassRequest& request) {
-  const Result<Empty> result = admin.runtime().Run(CallS3Proxy(admin, request, kProbeTimeout));
-  if (result.ok()) return {};
-  return MakeError(result.code(), "the stores cannot use {}: {}", request.storage_class.access.url, result.status());
+// Returns the token of the owner marker.
+Result<uint64_t> ProbeBucket(AdminClient& admin, const ProbeS3ClassRequest& request) {
+  const Result<uint64_t> token = admin.runtime().Run(CallS3Proxy(admin, request, kProbeTimeout));
+  if (token.ok()) return token;
+  return MakeError(token.code(), "the stores cannot use {}: {}", request.storage_class.access.url, token.status());
+}
+
+// A copy of the bucket lacks the objects that have been put since, so only its owner marker can tell it from the
+// bucket.
+Status CheckIsSameBucket(AdminClient& admin, const S3Class& present, const S3Class& changed, bool takes_over) {
+  PosixRuntime& runtime = admin.runtime();
+  ROWAN_ASSIGN_OR_RETURN(const uint64_t first_token, ProbeBucket(admin, {changed}));
+  if (!ProbeBucket(admin, {present}).ok()) {
+    // The put of the newest token may have failed.
+    const auto latest_tokens = std::span(present.owner_tokens).last(std::min<size_t>(present.owner_tokens.size(), 2));
+    if (takes_over || std::ranges::count(latest_tokens, first_token) > 0) return {};
+    return MakeError(ErrorCode::kConflict,
+                     "{} is an older copy of the bucket; if the bucket is lost, pass --take-over and run `rowan fsck`",
+                     changed.access.url);
+  }
+  for (const TimePoint deadline = runtime.Now() + kMarkerChangeTimeout; runtime.Now() < deadline;) {
+    runtime.Run(runtime.Sleep(kMarkerPollInterval));
+    ROWAN_ASSIGN_OR_RETURN(const uint64_t token, ProbeBucket(admin, {changed}));
+    if (token != first_token) return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "{} does not show what the stores write to {}, so it is another bucket; to move the data there, add "
+                   "it as another class and set --cold-class",
+                   changed.access.url, present.access.url);
 }
 
 // Without the secrets.
@@ -111,7 +139,7 @@ Status RunAdd(const GlobalOptions& options, const AccessArguments& arguments) {
                      "store.class={}`",
                      arguments.name);
   }
-  S3Class storage_class{arguments.name};
+  S3Class storage_class{arguments.name, {.region = kDefaultRegion}};
   ROWAN_RETURN_IF_ERROR(arguments.UpdateAccess(storage_class.access));
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion5, "a storage class"));
@@ -136,10 +164,11 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(auto entry, FetchS3Class(*admin, name));
   S3Class& storage_class = entry.second;
-  const std::string previous_url = storage_class.access.url;
+  const S3Class present = storage_class;
   ROWAN_RETURN_IF_ERROR(arguments.access.UpdateAccess(storage_class.access));
-  // Only the marker shows that another URL has the class's objects.
-  if (storage_class.access.url != previous_url) ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class}));
+  if (storage_class.access.url != present.access.url) {
+    ROWAN_RETURN_IF_ERROR(CheckIsSameBucket(*admin, present, storage_class, arguments.takes_over));
+  }
   ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class, /*is_new=*/false, arguments.takes_over}));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetS3AccessRequest{admin->CreateRequestId(), name, storage_class.access}));
   PrintResult(options, DescribeBucket(storage_class), fmt::format("Changed class {}.", name));

@@ -16,7 +16,8 @@ constexpr size_t kWindowSlotCount = 1024;
 // As many as a store rewrites at once. While it writes one batch, it reads or verifies the others.
 constexpr size_t kWindowBytesPerStore = 4 * kMaxObjectBytes;
 constexpr size_t kMaxWindowBytes = 512 * kMiB;
-constexpr size_t kBucketWindowBytes = 6 * kMaxBucketObjectBytes;
+// Half of these are uploaded while the others are read back (store_client/s3_proxy.cc).
+constexpr size_t kBucketWindowBytes = 8 * kMaxBucketObjectBytes;
 
 // In reads and writes per second. Below this, such as under a health check, moves run at full speed.
 constexpr uint64_t kMinBusyRequestRate = 20;

@@ -12,6 +12,9 @@
 
 namespace rowan {
 
+// Between two replacements of the owner marker (store/s3/s3_ownership.h).
+inline constexpr Duration kOwnerTokenInterval = 10s;
+
 // Secret: it must not reach a log, a metric or a command's output.
 struct S3Credentials {
   using Format = FrozenValueFormat;
@@ -111,9 +114,10 @@ struct ReadS3ObjectRequest {
 
 struct PutS3ObjectResponse {
   Status status;
+  uint64_t digest = 0;  // Identifies the stored bytes of this put.
 };
 
-// Puts the concatenation of `sources` as `target`, and succeeds once that has been read back.
+// Puts the concatenation of `sources` as `target`. Only an inspection that returns its digest proves that it is there.
 struct PutS3ObjectRequest {
   static constexpr Method kMethod{886, "PutS3Object", Role::kServer};
   using Response = PutS3ObjectResponse;
@@ -130,9 +134,15 @@ struct DeleteS3ObjectsRequest {
   std::vector<ObjectId> objects;
 };
 
+struct InspectS3ObjectResponse {
+  Status status;
+  CopyInfo copy;
+  uint64_t digest = 0;  // As in PutS3ObjectResponse, if the content has been verified.
+};
+
 struct InspectS3ObjectRequest {
   static constexpr Method kMethod{888, "InspectS3Object", Role::kServer};
-  using Response = CopyInfo;
+  using Response = InspectS3ObjectResponse;
 
   ObjectId object;
   bool verifies_content = false;
@@ -141,7 +151,7 @@ struct InspectS3ObjectRequest {
 // Tries the settings of `storage_class`, which the catalog need not have. It fails unless it finds an owner marker.
 struct ProbeS3ClassRequest {
   static constexpr Method kMethod{889, "ProbeS3Class", Role::kAdmin};
-  using Response = Empty;
+  using Response = uint64_t;  // The marker's token.
 
   S3Class storage_class;
   bool is_new = false;           // Also puts and deletes an object, and writes the marker.

@@ -85,18 +85,13 @@ Task<Result<S3Range>> S3Bucket::GetRangeOnce(std::string key, uint64_t offset, u
   co_return range;
 }
 
-Task<Result<SegmentRun>> S3Bucket::FetchSegmentsOnce(ObjectId object, uint32_t first_segment, uint32_t segment_count,
-                                                     Buffer expected) {
+Task<Result<SegmentRun>> S3Bucket::ReadSegmentsOnce(ObjectId object, uint32_t first_segment, uint32_t segment_count) {
   const uint64_t offset = uint64_t{first_segment} * kEncryptedSegmentBytes;
   ROWAN_CO_ASSIGN_OR_RETURN(const S3Range range, co_await GetRangeOnce(FormatS3Key(settings_, object), offset,
                                                                        segment_count * kEncryptedSegmentBytes));
   const std::string_view bytes = range.data.view();
-  if (!expected.empty() &&
-      (range.object_size != expected.size() || !expected.view().substr(offset).starts_with(bytes))) {
-    co_return RecordWrongBytes(object, MakeError(ErrorCode::kCorrupt, "the bytes differ from those of the put"));
-  }
   const SegmentCipher cipher(settings_.encryption_key, object);
-  SegmentRun run{.object_size = GetDecryptedSize(range.object_size)};
+  SegmentRun run{.object_size = GetDecryptedSize(range.object_size), .digest = ComputeTagDigest(bytes)};
   for (size_t index = 0; index * kEncryptedSegmentBytes < bytes.size(); ++index) {
     Result<Buffer> segment =
         cipher.Decrypt(first_segment + index, bytes.substr(index * kEncryptedSegmentBytes, kEncryptedSegmentBytes));
@@ -106,16 +101,11 @@ Task<Result<SegmentRun>> S3Bucket::FetchSegmentsOnce(ObjectId object, uint32_t f
   co_return run;
 }
 
-Task<Result<SegmentRun>> S3Bucket::FetchSegments(ObjectId object, uint32_t first_segment, uint32_t segment_count,
-                                                 Buffer expected) {
+Task<Result<SegmentRun>> S3Bucket::ReadSegments(ObjectId object, uint32_t first_segment, uint32_t segment_count) {
   Result<SegmentRun> run =
-      co_await RunWithRetries([&] { return FetchSegmentsOnce(object, first_segment, segment_count, expected); });
+      co_await RunWithRetries([&] { return ReadSegmentsOnce(object, first_segment, segment_count); });
   health_.RecordRead(run.status());
   co_return run;
-}
-
-Task<Result<SegmentRun>> S3Bucket::ReadSegments(ObjectId object, uint32_t first_segment, uint32_t segment_count) {
-  return FetchSegments(object, first_segment, segment_count, {});
 }
 
 Task<Result<Buffer>> S3Bucket::EncryptObject(ObjectId object, RangeReader& reader, std::vector<ObjectRange> sources) {
@@ -138,38 +128,46 @@ Task<Result<Buffer>> S3Bucket::EncryptObject(ObjectId object, RangeReader& reade
   co_return encrypted;
 }
 
-Task<Status> S3Bucket::VerifyObject(ObjectId object, size_t size, Buffer expected) {
-  const auto verify_part = [&](uint32_t first_segment) -> Task<Status> {
-    co_return (co_await FetchSegments(object, first_segment, kSegmentsPerPart, expected)).status();
-  };
-  co_return co_await HandleParts(size, verify_part);
-}
-
 Task<Status> S3Bucket::PutObject(ObjectId object, Buffer encrypted) {
   // Every attempt has the same bytes, so it does not matter which of them applies last (I1).
-  Status status =
+  const Status status =
       co_await RunWithRetries([&] { return client_->PutObject(FormatS3Key(settings_, object), encrypted); });
-  if (status.ok()) status = co_await VerifyObject(object, GetDecryptedSize(encrypted.size()), encrypted);
   if (status.ok()) runtime_.metrics().GetValue("store_s3_written_bytes_total") += encrypted.size();
   health_.RecordPut(status);
   co_return status;
 }
 
-Task<Result<CopyInfo>> S3Bucket::InspectObject(ObjectId object, bool verifies_content) {
+Task<Result<uint64_t>> S3Bucket::VerifyObject(ObjectId object, size_t size) {
+  uint64_t digest = 0;
+  const auto verify_part = [&](uint32_t first_segment) -> Task<Status> {
+    ROWAN_CO_ASSIGN_OR_RETURN(const SegmentRun run, co_await ReadSegments(object, first_segment, kSegmentsPerPart));
+    digest ^= run.digest;
+    co_return run.object_size == size ? Status() : MakeError(ErrorCode::kCorrupt, "the object's size has changed");
+  };
+  ROWAN_CO_RETURN_IF_ERROR(co_await HandleParts(size, verify_part));
+  co_return digest;
+}
+
+Task<InspectS3ObjectResponse> S3Bucket::InspectObject(ObjectId object, bool verifies_content) {
   // The response to a HEAD would not tell a missing object from a missing bucket.
   const Result<S3Range> first_byte =
       co_await RunWithRetries([&] { return GetRangeOnce(FormatS3Key(settings_, object), 0, 1); });
   health_.RecordRead(first_byte.status());
-  if (first_byte.code() == ErrorCode::kNotFound) co_return CopyInfo();
-  if (first_byte.code() == ErrorCode::kOutOfRange) co_return CopyInfo{CopyState::kCorrupt};
-  ROWAN_CO_RETURN_IF_ERROR(first_byte);
-  const size_t size = GetDecryptedSize(first_byte->object_size);
-  if (size == 0 || size > kMaxBucketObjectBytes) co_return CopyInfo{CopyState::kCorrupt};
-  Status status;
-  if (verifies_content) status = co_await VerifyObject(object, size, {});
-  if (status.code == ErrorCode::kNotFound) co_return CopyInfo();
-  if (!status.ok() && status.code != ErrorCode::kCorrupt) co_return status;
-  co_return CopyInfo{status.ok() ? CopyState::kPresent : CopyState::kCorrupt, static_cast<uint32_t>(size)};
+  const size_t size = first_byte.ok() ? GetDecryptedSize(first_byte->object_size) : 0;
+  Result<uint64_t> digest = uint64_t{0};
+  if (!first_byte.ok()) {
+    digest = first_byte.status();
+  } else if (size == 0 || size > kMaxBucketObjectBytes) {
+    digest = MakeError(ErrorCode::kCorrupt);
+  } else if (verifies_content) {
+    digest = co_await VerifyObject(object, size);
+  }
+  if (digest.ok()) co_return {.copy = {CopyState::kPresent, static_cast<uint32_t>(size)}, .digest = *digest};
+  if (digest.code() == ErrorCode::kNotFound) co_return {.copy = {CopyState::kMissing}};
+  if (digest.code() == ErrorCode::kCorrupt || digest.code() == ErrorCode::kOutOfRange) {
+    co_return {.copy = {CopyState::kCorrupt}};
+  }
+  co_return {.status = digest.status()};
 }
 
 Task<Status> S3Bucket::DeleteObject(ObjectId object) {

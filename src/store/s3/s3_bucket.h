@@ -14,6 +14,7 @@ namespace rowan {
 struct SegmentRun {
   std::vector<Buffer> segments;
   uint64_t object_size = 0;  // As the server claims it, so it is only a hint.
+  uint64_t digest = 0;
 };
 
 class S3Bucket {
@@ -29,9 +30,8 @@ class S3Bucket {
   Task<Result<SegmentRun>> ReadSegments(ObjectId object, uint32_t first_segment, uint32_t segment_count);
   // The stored form of the concatenation of `sources`. The errors are those of `reader`.
   Task<Result<Buffer>> EncryptObject(ObjectId object, RangeReader& reader, std::vector<ObjectRange> sources);
-  // Succeeds once every byte has been read back and authenticated.
   Task<Status> PutObject(ObjectId object, Buffer encrypted);
-  Task<Result<CopyInfo>> InspectObject(ObjectId object, bool verifies_content);
+  Task<InspectS3ObjectResponse> InspectObject(ObjectId object, bool verifies_content);
   Task<Status> DeleteObject(ObjectId object);
   // Of this class's directory, which also has the owner marker.
   Task<Result<S3Page>> ListObjects(std::string continuation_token);
@@ -45,12 +45,9 @@ class S3Bucket {
   template <typename Attempt>
   std::invoke_result_t<Attempt&> RunWithRetries(Attempt attempt);
   Task<Result<S3Range>> GetRangeOnce(std::string key, uint64_t offset, uint64_t length);
-  // If `expected` is not empty, it is the whole stored object, with which the bytes must agree.
-  Task<Result<SegmentRun>> FetchSegments(ObjectId object, uint32_t first_segment, uint32_t segment_count,
-                                         Buffer expected);
-  Task<Result<SegmentRun>> FetchSegmentsOnce(ObjectId object, uint32_t first_segment, uint32_t segment_count,
-                                             Buffer expected);
-  Task<Status> VerifyObject(ObjectId object, size_t size, Buffer expected);
+  Task<Result<SegmentRun>> ReadSegmentsOnce(ObjectId object, uint32_t first_segment, uint32_t segment_count);
+  // Returns the digest.
+  Task<Result<uint64_t>> VerifyObject(ObjectId object, size_t size);
   Status RecordWrongBytes(const ObjectId& object, const Status& cause);
 
   Runtime& runtime_;

@@ -13,8 +13,6 @@
 
 namespace rowan {
 
-inline constexpr Duration kOwnerTokenInterval = 10s;
-
 class S3Ownership {
  public:
   // Gives the bucket its settings from a fresh read of the catalog.

@@ -54,6 +54,7 @@ void S3ReadCache::StartReadAhead(S3Bucket& bucket, const ObjectId& object, uint3
 Task<> S3ReadCache::RunFetch(S3Bucket& bucket, ObjectId object, uint32_t first_index, std::vector<Segment> segments) {
   const Result<SegmentRun> run = co_await bucket.ReadSegments(object, first_index, segments.size());
   pending_segment_count_ -= segments.size();
+  GetObjectState(object).fetch_status = run.status();
   if (run.ok()) GetObjectState(object).segment_count = CountSegments(run->object_size);
   for (uint32_t index = 0; index < segments.size(); ++index) {
     if (run.ok() && index < run->segments.size()) {
@@ -101,6 +102,8 @@ Task<Result<Buffer>> S3ReadCache::ReadRange(S3Bucket& bucket, ReadS3ObjectReques
   if (data.code() != ErrorCode::kOutcomeUnknown) co_return data;
   // The reader then asks another store, which may reach the bucket.
   ROWAN_CO_RETURN_IF_ERROR(health.read_error());
+  // The retries of a damaged object outlast every reader's wait.
+  if (const Status& status = GetObjectState(object).fetch_status; status.code == ErrorCode::kCorrupt) co_return status;
   if (runtime_.Now() >= start_time + S3Health::kSlowReadDuration && !request.is_background) health.RecordSlowRead();
   co_return MakeError(ErrorCode::kWouldBlock, "the server or the link is slow");
 }

@@ -29,6 +29,7 @@ class S3ReadCache {
   struct ObjectState {
     uint32_t segment_count = 0;  // It is 0 until a fetch has succeeded.
     uint32_t requested_segment_count = 0;
+    Status fetch_status;  // Of the last one.
   };
 
   ObjectState& GetObjectState(const ObjectId& object);

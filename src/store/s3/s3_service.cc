@@ -17,7 +17,7 @@ constexpr Duration kRefreshRetryDelay = 1s;
 constexpr Duration kMarkerPollInterval = 2s;
 // Bounds the cost of the listings. A bucket with 2 PB is swept every two days.
 constexpr Duration kSweepPausePerObject = 5ms;
-constexpr size_t kMaxConcurrentPutCount = 3;
+constexpr size_t kMaxConcurrentPutCount = 4;
 
 // Callers would take kNoSpace for full stores, and most other codes for a final answer about the file.
 Status DescribeFailure(const S3Bucket& bucket, const Status& error) {
@@ -37,10 +37,10 @@ Task<Status> ProbeChanges(S3Bucket& bucket) {
   ZeroReader reader;
   const ObjectId object;
   ROWAN_CO_ASSIGN_OR_RETURN(Buffer encrypted, co_await bucket.EncryptObject(object, reader, {{object, 0, 1}}));
-  const Status put_status = co_await bucket.PutObject(object, std::move(encrypted));
-  const Status deletion_status =
-      put_status.code == ErrorCode::kUnavailable ? Status() : co_await bucket.DeleteObject(object);
-  co_return put_status.ok() ? deletion_status : put_status;
+  ROWAN_CO_RETURN_IF_ERROR(co_await bucket.PutObject(object, std::move(encrypted)));
+  const Result<SegmentRun> run = co_await bucket.ReadSegments(object, 0, 1);
+  ROWAN_CO_RETURN_IF_ERROR(co_await bucket.DeleteObject(object));
+  co_return run.status();
 }
 
 }  // namespace
@@ -188,10 +188,11 @@ Task<Result<PutS3ObjectResponse>> S3Service::HandlePut(const PeerIdentity& /*pee
   const Result<Class*> storage_class = co_await FindClass(request.target.placement.group());
   if (!storage_class.ok()) co_return PutS3ObjectResponse{storage_class.status()};
   const Semaphore::Permit space = co_await put_buffer_space_.Acquire(size);
-  co_return PutS3ObjectResponse{co_await PutObject(**storage_class, std::move(request))};
+  const Result<uint64_t> digest = co_await PutObject(**storage_class, std::move(request));
+  co_return PutS3ObjectResponse{digest.status(), digest.ok() ? *digest : 0};
 }
 
-Task<Status> S3Service::PutObject(Class& storage_class, PutS3ObjectRequest request) {
+Task<Result<uint64_t>> S3Service::PutObject(Class& storage_class, PutS3ObjectRequest request) {
   S3Bucket& bucket = storage_class.bucket;
   ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await storage_class.ownership.ConfirmOwnership()));
   ROWAN_CO_ASSIGN_OR_RETURN(Buffer encrypted,
@@ -199,7 +200,8 @@ Task<Status> S3Service::PutObject(Class& storage_class, PutS3ObjectRequest reque
   if (bucket.settings().is_removed) {
     co_return MakeError(ErrorCode::kUnavailable, "class {} has been removed", bucket.settings().name);
   }
-  co_return DescribeFailure(bucket, co_await bucket.PutObject(request.target, std::move(encrypted)));
+  ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await bucket.PutObject(request.target, encrypted)));
+  co_return ComputeTagDigest(encrypted.view());
 }
 
 Task<Result<Empty>> S3Service::HandleDelete(const PeerIdentity& /*peer*/, DeleteS3ObjectsRequest request) {
@@ -210,13 +212,17 @@ Task<Result<Empty>> S3Service::HandleDelete(const PeerIdentity& /*peer*/, Delete
   co_return Empty();
 }
 
-Task<Result<CopyInfo>> S3Service::HandleInspect(const PeerIdentity& /*peer*/, InspectS3ObjectRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(Class* const storage_class, co_await FindClass(request.object.placement.group()));
-  const Result<CopyInfo> copy = co_await storage_class->bucket.InspectObject(request.object, request.verifies_content);
-  co_return copy.ok() ? copy : DescribeFailure(storage_class->bucket, copy.status());
+Task<Result<InspectS3ObjectResponse>> S3Service::HandleInspect(const PeerIdentity& /*peer*/,
+                                                               InspectS3ObjectRequest request) {
+  const Result<Class*> storage_class = co_await FindClass(request.object.placement.group());
+  if (!storage_class.ok()) co_return InspectS3ObjectResponse{storage_class.status()};
+  S3Bucket& bucket = (*storage_class)->bucket;
+  InspectS3ObjectResponse response = co_await bucket.InspectObject(request.object, request.verifies_content);
+  response.status = DescribeFailure(bucket, response.status);
+  co_return response;
 }
 
-Task<Result<Empty>> S3Service::HandleProbe(const PeerIdentity& /*peer*/, ProbeS3ClassRequest request) {
+Task<Result<uint64_t>> S3Service::HandleProbe(const PeerIdentity& /*peer*/, ProbeS3ClassRequest request) {
   if (request.storage_class.owner_tokens.empty()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "owner_tokens is empty");
   }
@@ -228,7 +234,7 @@ Task<Result<Empty>> S3Service::HandleProbe(const PeerIdentity& /*peer*/, ProbeS3
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t token, co_await bucket.ReadOwnerToken());
   if (token == 0) co_return MakeError(ErrorCode::kNotFound, "the class's owner marker is not there");
-  co_return Empty();
+  co_return token;
 }
 
 Task<Result<S3SweepReport>> S3Service::HandleSweep(const PeerIdentity& /*peer*/, SweepS3ClassRequest request) {

@@ -38,10 +38,11 @@ class S3Service {
 
   Task<Result<ReadS3ObjectResponse>> HandleRead(const PeerIdentity& peer, ReadS3ObjectRequest request);
   Task<Result<PutS3ObjectResponse>> HandlePut(const PeerIdentity& peer, PutS3ObjectRequest request);
-  Task<Status> PutObject(Class& storage_class, PutS3ObjectRequest request);
+  // Returns the digest.
+  Task<Result<uint64_t>> PutObject(Class& storage_class, PutS3ObjectRequest request);
   Task<Result<Empty>> HandleDelete(const PeerIdentity& peer, DeleteS3ObjectsRequest request);
-  Task<Result<CopyInfo>> HandleInspect(const PeerIdentity& peer, InspectS3ObjectRequest request);
-  Task<Result<Empty>> HandleProbe(const PeerIdentity& peer, ProbeS3ClassRequest request);
+  Task<Result<InspectS3ObjectResponse>> HandleInspect(const PeerIdentity& peer, InspectS3ObjectRequest request);
+  Task<Result<uint64_t>> HandleProbe(const PeerIdentity& peer, ProbeS3ClassRequest request);
   Task<Result<S3SweepReport>> HandleSweep(const PeerIdentity& peer, SweepS3ClassRequest request);
 
   NodeContext context_;

@@ -17,7 +17,7 @@ TEST(S3SettingsTest, SplitsAUrl) {
   const Result<S3Url> plain_url = ParseS3Url("http://[::1]:7480/shows");
   ASSERT_TRUE(plain_url.ok());
   EXPECT_EQ(plain_url->prefix, "");
-  EXPECT_EQ(plain_url->region, "us-east-1");
+  EXPECT_EQ(plain_url->region, "");
 }
 
 TEST(S3SettingsTest, RefusesAUrlThatCannotBeSigned) {
