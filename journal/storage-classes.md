@@ -42,3 +42,11 @@ frees full stores. So the entry decides when it applies: an object enters the de
 
 The shard's queue of dead objects is in order, and an object left it only once a store had confirmed its deletion. So one dead object in a class that was down
 would have stopped all deletion in the default class. Such a failure is now ignored, and the stores' sweeps find the object.
+
+Compaction packed the extents of several files into one batch, so one archived extent failed the batch in every pass, and kept the hot garbage beside it. A simulation
+showed that only after the first version had passed 260 random seeds, which end with all stores running. Cold extents now get their own batches, and a minute's pause after a failure.
+
+## The window
+
+A fixed window of 4 batches per store overran three simulated stores with links of 60 Mbit/s: puts timed out, and 12 batches took up to 15 puts per store. The window now
+doubles while batches take under 1 s, and halves above 2 s. That took exactly 12 puts, in the same 32 s, because one batch alone takes over 2 s there.

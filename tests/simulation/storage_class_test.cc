@@ -287,6 +287,19 @@ TEST_F(StorageClassTest, MovesArePacedWhileHostsAreBusy) {
   EXPECT_TRUE(writes.is_set());
 }
 
+TEST_F(StorageClassTest, SlowClassGetsNoMoreThanItCanTakeInTime) {
+  constexpr uint64_t kBatchCount = 12;
+  StartClasses();
+  for (uint64_t index = 0; index < kBatchCount * kMaxObjectBytes / kFileBytes; ++index) {
+    file_ = *Run(client_->CreateFile(std::to_string(index)));
+    WriteFile();
+  }
+  for (const std::string& name : cold_stores_) cluster_->simulator().SetHostLink(name, {.bits_per_second = 60'000'000});
+  ASSERT_THAT(SetPolicy(), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return GetColdBytes() == kBatchCount * kMaxObjectBytes; }));
+  for (const std::string& name : cold_stores_) EXPECT_EQ(cluster_->GetMetric("store_puts_total", name), kBatchCount);
+}
+
 TEST_F(StorageClassTest, TargetIsReadBackAndCompared) {
   StartClasses();
   WriteAndArchive();

@@ -11,13 +11,11 @@ constexpr size_t kMaxObjectsPerEntry = 1024;
 constexpr size_t kMaxStoreBatchObjects = 2048;
 constexpr size_t kMaxBucketBatchObjects = 64 * 1024;
 
-// A batch takes its share of the window's slots, so the window can change its size.
-constexpr size_t kWindowSlotCount = 1024;
-// As many as a store rewrites at once. While it writes one batch, it reads or verifies the others.
-constexpr size_t kWindowBytesPerStore = 4 * kMaxObjectBytes;
-constexpr size_t kMaxWindowBytes = 512 * kMiB;
+// The most batches in flight. A store rewrites this many at once: while it writes one, it reads or verifies the others.
+constexpr size_t kMaxBatchesPerStore = 4;
+constexpr size_t kMaxBatchCount = 128;
 // Half of these are uploaded while the others are read back (store_client/s3_proxy.cc).
-constexpr size_t kBucketWindowBytes = 8 * kMaxBucketObjectBytes;
+constexpr size_t kBucketBatchCount = 8;
 
 // In reads and writes per second. Below this, such as under a health check, moves run at full speed.
 constexpr uint64_t kMinBusyRequestRate = 20;
@@ -49,20 +47,17 @@ Task<> ClassMover::RefreshLoad() {
   load_.store_count = std::max<size_t>(fills->stores.size(), 1);
 }
 
-size_t ClassMover::GetWindowBytes(const std::string& storage_class) const {
-  const Topology& topology = context_.cluster.topology();
-  if (IsBucketClass(topology, storage_class)) return kBucketWindowBytes;
-  const size_t store_count = std::ranges::count_if(topology.nodes, [&](const auto& entry) {
+size_t ClassMover::GetMaxBatchCount(const std::string& storage_class) const {
+  const size_t store_count = std::ranges::count_if(context_.cluster.topology().nodes, [&](const auto& entry) {
     return IsStoreOfClass(entry.second, storage_class) && entry.second.is_live;
   });
-  return std::clamp(store_count * kWindowBytesPerStore, kWindowBytesPerStore, kMaxWindowBytes);
+  return std::clamp(store_count * kMaxBatchesPerStore, kMaxBatchesPerStore, kMaxBatchCount);
 }
 
 Task<Semaphore::Permit> ClassMover::WaitForTurn(const MoveBatch& batch) {
-  Semaphore& window = windows_.try_emplace(batch.storage_class, kWindowSlotCount).first->second;
-  const size_t counted_bytes = std::max(batch.byte_count, kMaxObjectBytes);
-  Semaphore::Permit permit =
-      co_await window.Acquire(counted_bytes * kWindowSlotCount / GetWindowBytes(batch.storage_class));
+  MoveWindow& window = windows_[batch.storage_class];
+  Semaphore::Permit permit = co_await (batch.is_for_bucket ? window.AcquireShare(kBucketBatchCount)
+                                                           : window.Acquire(GetMaxBatchCount(batch.storage_class)));
   Runtime& runtime = context_.runtime;
   const Semaphore::Permit lock = co_await start_mutex_.Acquire();
   for (co_await RefreshLoad(); load_.are_hosts_busy && runtime.Now() < next_start_time_; co_await RefreshLoad()) {
@@ -77,7 +72,9 @@ Task<Semaphore::Permit> ClassMover::WaitForTurn(const MoveBatch& batch) {
 Task<Status> ClassMover::Move(MoveBatch batch) {
   // While the class cannot take the batch, its sources are neither read nor inspected.
   ROWAN_CO_RETURN_IF_ERROR(ChoosePlacement(batch));
+  const TimePoint start_time = context_.runtime.Now();
   const Status status = co_await ForwardToNewObject(batch);
+  windows_[batch.storage_class].RecordBatch(context_.runtime.Now() - start_time, status.ok());
   if (status.ok() || status.code == ErrorCode::kNoSpace || batch.objects.size() == 1) co_return status;
   std::vector<ObjectRange> readable_objects = co_await ListReadableObjects(context_, shard_, batch.objects);
   if (readable_objects.empty() || readable_objects.size() == batch.objects.size()) co_return status;

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "meta/reclamation/move_window.h"
 #include "meta/reclamation/object_rewriter.h"
 #include "meta/shard/shard.h"
 
@@ -42,7 +43,7 @@ class ClassMover {
   };
 
   Task<> RefreshLoad();
-  size_t GetWindowBytes(const std::string& storage_class) const;
+  size_t GetMaxBatchCount(const std::string& storage_class) const;
   Task<Status> ForwardToNewObject(const MoveBatch& batch);
   Result<PlacementChoice> ChoosePlacement(const MoveBatch& batch);
 
@@ -52,7 +53,7 @@ class ClassMover {
   const uint64_t busy_bytes_per_second_;
   Load load_;
   // By target class, so that one which is slow or down delays no other.
-  std::map<std::string, Semaphore> windows_;
+  std::map<std::string, MoveWindow> windows_;
   // While hosts are busy, batches start one after the other, each at `next_start_time_`.
   Semaphore start_mutex_{1};
   TimePoint next_start_time_;
