@@ -9,6 +9,8 @@ namespace {
 
 // Several stores can be cut off from a bucket, but more often the bucket itself is down.
 constexpr size_t kMaxStoresPerRead = 3;
+// The wrong bytes that one store gets may be those of its own link.
+constexpr size_t kDamageConfirmationCount = 2;
 // The part of a read's timeout that is left for the store's reply.
 constexpr Duration kReplyDuration = 300ms;
 // More would all finish at once, and then leave the uplink idle while they are read back.
@@ -51,6 +53,7 @@ Task<Result<BufferList>> S3Proxy::ReadRange(ObjectRange range) {
   const bool is_background = options_.timeout > PayloadOptions().timeout;
   Status error;
   ErrorCause cause = ErrorCause::kNone;
+  size_t damage_count = 0;
   for (const NodeInfo& store : ListStores(range.object, kMaxStoresPerRead)) {
     const Duration timeout = deadline - runtime.Now();
     const Duration max_wait = timeout - std::min(kReplyDuration, timeout / 2);
@@ -60,6 +63,12 @@ Task<Result<BufferList>> S3Proxy::ReadRange(ObjectRange range) {
     if (response.ok() && error.code == ErrorCode::kNotFound) {
       co_return MakeError(ErrorCode::kNotFound, ErrorCause::kDataLost, "object {} is missing from {}", range.object,
                           error);
+    }
+    const bool is_damaged =
+        response.ok() && (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kOutOfRange);
+    if (is_damaged && ++damage_count == kDamageConfirmationCount) {
+      cause = ErrorCause::kDataLost;
+      break;
     }
     if (response.ok()) cause = ErrorCause::kColdClassDown;
     if (error.code == ErrorCode::kWouldBlock || runtime.Now() + kReplyDuration >= deadline) break;

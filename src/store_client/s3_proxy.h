@@ -21,6 +21,7 @@ class S3Proxy {
   S3Proxy(NodeContext context, const PayloadOptions& options, StoreHealth& health);
 
   // Errors: kNotFound if the bucket says that it lacks the object, and kUnavailable within PayloadOptions::timeout.
+  // The cause is kDataLost for a missing or damaged range.
   Task<Result<BufferList>> ReadRange(ObjectRange range);
   // Succeeds once every byte has been read back. It takes as long as the link needs.
   Task<Status> PutObject(PutS3ObjectRequest request);

@@ -190,10 +190,12 @@ class VolumeInode final : public TreeInode {
     co_return co_await tree_.client.Write(write, std::move(data));
   }
   Task<Result<BufferList>> SendRead(ByteRange range) {
+    ROWAN_CO_RETURN_IF_ERROR(data_loss_);
     Result<BufferList> data = co_await tree_.reader.Read(id(), range);
+    if (!IsDataLost(data.status())) co_return data;
     // This is no outage, so other files can be read.
-    if (IsDataLost(data.status())) co_return MakeError(ErrorCode::kIoError, "{}", data.status());
-    co_return data;
+    data_loss_ = MakeError(ErrorCode::kIoError, "{}", data.status());
+    co_return data_loss_;
   }
 
   Task<Result<MutationResult>> Mutate(Operation operation) {
@@ -225,6 +227,7 @@ class VolumeInode final : public TreeInode {
   uint64_t last_cookie_ = 0;
   bool is_listed_ = false;
   bool is_modified_ = false;
+  Status data_loss_;  // Fails the queued reads, of which each would otherwise wait for its own timeout.
   uint64_t written_size_ = 0;
 };
 

@@ -162,12 +162,31 @@ TEST_F(BucketTest, WrongBytesAreNeverAnAnswer) {
   ExpectContent();
 }
 
+TEST_F(BucketTest, OnlyADamagedSegmentIsLost) {
+  StartBucketCluster();
+  ArchiveFiles(1);
+  Buffer& object = bucket_.objects.begin()->second;
+  object = Buffer::Copy(object.view());
+  object.mutable_span()[kEncryptedSegmentBytes + 100] ^= 1;
+  EXPECT_TRUE(IsDataLost(Read(MountVolume({.io_timeout = 10s}), files_[1], kFileRange).status()));
+  // The verdict also holds while the stores fetch the segment again.
+  SimulatedClient& reader = MountVolume({.io_timeout = 1s});
+  for (int count = 0; count < 30; ++count) EXPECT_TRUE(IsDataLost(Read(reader, files_[1], kFileRange).status()));
+  EXPECT_THAT(Read(reader, files_[1], {0, kSegmentBytes}), IsOkAndHolds(1));
+}
+
 TEST_F(BucketTest, StatusNamesAMissingObject) {
   StartBucketCluster();
   ArchiveFiles(1);
   const std::string key = bucket_.objects.begin()->first;
   bucket_.objects.erase(key);
-  EXPECT_THAT(Read(MountVolume({.io_timeout = 5s}), files_[1], kFileRange), testing::Not(IsOk()));
+  // The reads fill the host's window many times, and must not time out one after the other.
+  SimulatedClient& reader = MountVolume({.io_timeout = 5s});
+  std::vector<Task<Result<uint64_t>>> reads;
+  while (reads.size() < 64) reads.push_back(ReadWriteId(reader.reader(), files_[1], kFileRange));
+  const TimePoint start_time = cluster_->runtime().Now();
+  for (const Result<uint64_t>& result : Run(RunAll(std::move(reads)))) EXPECT_TRUE(IsDataLost(result.status()));
+  EXPECT_LT((cluster_->runtime().Now() - start_time) / 1s, 10);
   EXPECT_TRUE(WaitForProblem(key));
 }
 

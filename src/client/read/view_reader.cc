@@ -389,7 +389,7 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
       co_return response;
     }
     // The host's other reads would wait behind it.
-    if (error.cause == ErrorCause::kColdClassDown) transfer.Release();
+    if (error.cause == ErrorCause::kColdClassDown || IsDataLost(error)) transfer.Release();
     if (!co_await attempts.PrepareRetry(error)) co_return error;
   }
 }

@@ -18,11 +18,7 @@ constexpr int kAveragedReadCount = 4;
 
 }  // namespace
 
-void S3Health::RecordRead(const Status& result) {
-  const bool is_about_object = result.code == ErrorCode::kNotFound || result.code == ErrorCode::kOutOfRange ||
-                               result.code == ErrorCode::kCorrupt;
-  read_error_ = is_about_object ? Status() : result;
-}
+void S3Health::RecordRead(const Status& result) { read_error_ = IsObjectDamage(result.code) ? Status() : result; }
 
 void S3Health::RecordReadDuration(Duration duration) {
   const Duration mean = mean_read_duration_.value_or(duration);

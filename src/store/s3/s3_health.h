@@ -9,6 +9,11 @@
 
 namespace rowan {
 
+// True if a read has failed with `code` because of its object, and not because of the bucket.
+inline bool IsObjectDamage(ErrorCode code) {
+  return code == ErrorCode::kNotFound || code == ErrorCode::kOutOfRange || code == ErrorCode::kCorrupt;
+}
+
 class S3Health {
  public:
   static constexpr Duration kSlowReadDuration = 2s;

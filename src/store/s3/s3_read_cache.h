@@ -1,6 +1,7 @@
 // Reads ranges of objects in buckets, through a cache of segments and with read-ahead. All readers of an object ask the
 // same store, so they share its fetches. A fetch outlives its reader, who thus makes progress by retrying even if the
-// bucket is slower than any timeout.
+// bucket is slower than any timeout. For the same reason the cache briefly keeps the error of a damaged or missing
+// segment.
 #pragma once
 
 #include "base/lru_cache.h"
@@ -23,16 +24,18 @@ class S3ReadCache {
   struct Entry {
     Segment segment;
     TimePoint start_time;
-    bool is_requested = false;  // By a reader, and not only by the read-ahead.
+    bool is_requested = false;                 // By a reader, and not only by the read-ahead.
+    TimePoint expiry_time = TimePoint::max();  // Only an error expires.
+    Status damage;  // What the last fetch has found. It is the answer until the next one ends.
   };
 
   struct ObjectState {
     uint32_t segment_count = 0;  // It is 0 until a fetch has succeeded.
     uint32_t requested_segment_count = 0;
-    Status fetch_status;  // Of the last one.
   };
 
   ObjectState& GetObjectState(const ObjectId& object);
+  bool HasSegment(const SegmentKey& key);
   // Starts to fetch those of the segments that the cache lacks.
   void StartFetches(S3Bucket& bucket, const ObjectId& object, uint32_t first_index, uint32_t end_index);
   // For a read of these segments.

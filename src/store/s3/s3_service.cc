@@ -175,7 +175,7 @@ Task<Result<ReadS3ObjectResponse>> S3Service::HandleRead(const PeerIdentity& /*p
     bucket.health().RecordLoss(MakeError(ErrorCode::kNotFound, "{}", FormatS3Key(bucket.settings(), range.object)));
   }
   Status error = DescribeFailure(bucket, data.status());
-  if (data.code() == ErrorCode::kNotFound || data.code() == ErrorCode::kWouldBlock) error.code = data.code();
+  if (IsObjectDamage(data.code()) || data.code() == ErrorCode::kWouldBlock) error.code = data.code();
   co_return ReadS3ObjectResponse{std::move(error)};
 }
 
