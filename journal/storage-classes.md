@@ -50,3 +50,18 @@ showed that only after the first version had passed 260 random seeds, which end 
 
 A fixed window of 4 batches per store overran three simulated stores with links of 60 Mbit/s: puts timed out, and 12 batches took up to 15 puts per store. The window now
 doubles while batches take under 1 s, and halves above 2 s. That took exactly 12 puts, in the same 32 s, because one batch alone takes over 2 s there.
+
+With 7 stores in each class on one disk of a busy VM, 2 batches per store archived 435 MiB/s, and 4 archived 722 (one run each, of 512 and 1,024 MiB). The cold stores spend
+8 s of CPU per GiB, and the sources 1 s. The verification reads nothing from the disk, because the new object is still in the page cache: it proves the coding, the transfer and the
+index entry, and leaves the medium to the flush and the scrub.
+
+## Pacing
+
+| Option | Verdict |
+|---|---|
+| Sleep as long as a batch took, as the recoder does | Takes half of the disks' time beside hosts, and wastes half without them. |
+| The stores' background priority, as for repair | Covers only reads. The puts of a recall, the network and the CPU would be unlimited. |
+| **A fixed rate per store while hosts read or write, and none otherwise** | Predictable. The gateways' and sites' heartbeats carry their rates, so a move slows within about a second. |
+
+Only reads and writes count, because the recall of a directory sends many queries itself, and would have throttled itself. The rate of 2 MiB per store is not tuned.
+Beside a wave of 4 tasks it is a tenth of the wave's writes, and p99 rose by 6 to 26% in five of six pairs, on a machine where the waves alone ranged from 147 to 537 ms.
