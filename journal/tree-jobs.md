@@ -64,6 +64,9 @@ The guess was that reading the source would dominate, so the sorted batches came
 What is left is spread out: 18% is CPU cache misses in the record cache's index, 18% the dry run, and 10% the system calls of a step. `RecordCache::Prefetch` could hide
 some of the first. The goal needs records that are inherited instead of written, or a larger share of an idle loop. A large file costs one record for each 256 KiB.
 
+Steps of 64 files instead of 128 (commit 0789f81e, reverted) were meant to shorten another volume's wait. With 100,000 files and two runnable processes per core, its p99 was 1.3 and 1.5 times
+the idle one, against 1.2 and 1.4 times before, and the copies reached 18,600 and 18,100 files per second, against 18,900 and 23,900. Both are within the goal of twice the idle p99.
+
 ## A failure
 
 A clone inherits an unlinked inode without its row in the table of unlinks. Linking the hidden directory again removed that row regardless, and `fsck` then reported

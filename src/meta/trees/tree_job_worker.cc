@@ -9,7 +9,6 @@ constexpr Duration kTick = 250ms;
 // A hold, the usual reason to wait, lasts for milliseconds.
 constexpr Duration kMinRetryInterval = 5ms;
 constexpr uint32_t kWalkedRecordsPerMillisecond = 256;
-constexpr uint32_t kCopiedRecordsPerMillisecond = 128;
 constexpr uint32_t kUnlinksPerMillisecond = 96;
 
 }  // namespace
@@ -66,8 +65,7 @@ Task<Status> TreeJobWorker::RunStep(AdvanceTreeJobCommand command, volume::NextT
   if (step.must_wait) co_return MakeError(ErrorCode::kVolumeHeld);
   ++runtime_.metrics().GetValue("shard_tree_job_steps_total");
   if (command.phase != volume::TreeJobPhase::kFinishing) {
-    const uint32_t unit_size = step.is_copy ? kCopiedRecordsPerMillisecond : kWalkedRecordsPerMillisecond;
-    co_return co_await shard_.RunBackgroundStep(unit_size, [&](uint32_t budget) {
+    co_return co_await shard_.RunBackgroundStep(kWalkedRecordsPerMillisecond, [&](uint32_t budget) {
       command.budget = budget;
       command.is_space_low = shard_.group().IsSpaceLow();
       return shard_.ProposeStep(term_, command);
