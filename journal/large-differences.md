@@ -69,5 +69,7 @@ for records that nothing read again. The three builds below ran side by side, th
 **The goal of 10 s for a second publish of 750,000 files is still not shown.** The last build ran at that size only with a load average of 95, and took 10.4 and 24.6 s. In
 the second, the site's loop used 7.3 s and its RocksDB writer 6.2 s, so 10 s needs both busy nearly throughout. Sorted tables that a worker builds from the pages would remove most of both.
 
+A later run at that size, in memory and with a load average of 68, took 9.0 and 10.3 s.
+
 Two later attempts gained nothing that single runs with 250,000 files could show, and were dropped. RocksDB's hint for ascending insertions left the writer at 1.7 s of CPU time,
 against 1.5 and 1.8; Debian's library seems to be built with assertions, which compare the keys again. Prefetching a page's slots of the record cache left the loop at 1.8 s, against 1.8 and 2.0.

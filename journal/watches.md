@@ -152,8 +152,8 @@ watchers, a notice then cost 284 and 363 µs instead of 492 and 637. The loop ca
 
 ## What is left
 
-- **An append with 1,000 watchers misses its goal of 20 ms.** It took 133 to 142 ms, and the reuse of the notification thread has not been timed at that size.
-  One gateway thread needs 37 µs per watcher, mostly in the kernel's TCP stack, and so at least 37 ms. On the farm a gateway has about 53 watchers, and each has its own machine.
+- **An append with 1,000 watchers misses its goal of 20 ms.** With the reuse of the notification thread it took 52 ms, on a machine with three runnable processes per core, and 20 ms with 400.
+  One gateway thread is now the limit: it needs 39 to 49 µs per watcher, of which 62% is in the kernel, and 28% wakes the receiving mount on the same machine. On the farm a gateway has about 53 watchers, and each has its own machine.
 - **A writer still waits for every reader of a growing file,** so a host that dies each second stalls it for about 70% of the time (73% and 70% measured).
   A reader's kernel answers `copy_file_range` and asynchronous reads from its own size, so none can be left out. An overwrite within the size
   could skip hosts without cached pages, if a host upgraded its watch before its first page read; that is not built. Giving up on a silent host
