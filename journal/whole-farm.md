@@ -89,3 +89,9 @@ tunnel's CPU time for each one sent or received. So the packets per operation de
 Afterwards every block was compared with the 2,101,390 acknowledged writes. Then all servers lost power under 200,000 operations per second, and restarted
 without that rack and the leader's meta server. Nothing was served for 13 s, which includes the restart's commands. The oldest requests took 34 s, and the rate was uneven
 for 10 s. None of 817,210 acknowledged writes was lost.
+
+## The second run
+
+The question for the same cluster: do [the pacing of packets](packet-pacing.md), [the leader's larger batches](leader-packets.md) and the fixed groups of gateways for release
+reads remove the growth of packets per operation, and does a backlog now move after an outage? One machine shows their counts for one gateway, under an artificial
+limit, but not whether 120 gateways that pace themselves stay stable and right during faults.
