@@ -1,6 +1,6 @@
 # Hidden calls are split before Linux 6.13
 
-Known before this round. It is open.
+It is a known issue, and open.
 
 A request holds at most 256 pages there, and neither `fuse_read_in` nor `fuse_write_in` has the length of the call or marks its
 last part. Only `/proc` shows that, and not for asynchronous calls or other users' processes. Nothing new was tried: see

@@ -1,6 +1,6 @@
 # A new owner got EPERM, and access used an old mode
 
-Known before this round; an independent model-run test reproduced it.
+It was a known issue, which an independent model-run test reproduced.
 
 The kernel checks the owner before it sends any request, and the mount polled after a revocation. Every open file and directory
 now has a lease or a watch on its permissions (bug-KB12), so a `chown` returns once the kernel has the owner. The mount model

@@ -1,6 +1,6 @@
 # syncfs saves nothing with --write-back
 
-Known before this round; an independent model-run test reproduced it.
+It was a known issue, which an independent model-run test reproduced.
 
 Cause: `fuse_sync_fs` returns 0 without a request unless `fc->sync_fs` is set. In Linux 6.12 only virtiofs does that (`fs/fuse/inode.c:730`,
 `fs/fuse/virtio_fs.c:1789`).

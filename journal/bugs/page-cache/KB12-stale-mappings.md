@@ -1,6 +1,6 @@
 # Mappings were stale after a write had returned
 
-Known before this round; an independent model-run test reproduced it: for 0.5 s, and without a bound beside a local writer.
+It was a known issue, which an independent model-run test reproduced: for 0.5 s, and without a bound beside a local writer.
 
 The mount polled, and skipped files that it had written, because it could not tell its own versions from others'.
 

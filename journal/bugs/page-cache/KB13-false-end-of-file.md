@@ -1,6 +1,6 @@
 # A first copy and a direct asynchronous read reported a false end of file
 
-Known before this round; an independent model-run test reproduced it, after another host's append.
+It was a known issue, which an independent model-run test reproduced, after another host's append.
 
 The kernel answers such a call at its cached size without a request. The mount polled only files on which it had seen certain
 calls or flags.

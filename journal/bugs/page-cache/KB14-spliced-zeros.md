@@ -1,6 +1,6 @@
 # Spliced data turned into zeros
 
-Known before this round; an independent model-run test reproduced it, with `SEEK_END` after another host's truncation.
+It was a known issue, which an independent model-run test reproduced, with `SEEK_END` after another host's truncation.
 
 The reply with the smaller size zeroed the rest of a page that was in a pipe. The page could not be dropped first, because the
 kernel would then have ignored the reply. The seek no longer depends on its reply (bug-mount-11), so the page is dropped first.

@@ -1,6 +1,6 @@
 # A hidden RWF_APPEND overwrote data after a restart
 
-Known before this round; an independent model-run test reproduced it.
+It was a known issue, which an independent model-run test reproduced.
 
 The successor did not know which sizes the kernel had had, and took every hidden write for an ordinary one.
 

@@ -1,6 +1,6 @@
 # The position after O_APPEND was wrong
 
-Known before this round; an independent model-run test reproduced it.
+It was a known issue, which an independent model-run test reproduced.
 
 Cause: The kernel adds the written length to its own size, and `fuse_write_out` has no offset.
 

@@ -1,6 +1,6 @@
 # A write hung beside page faults after another host's truncation
 
-Known before this round; an independent model-run test reproduced it.
+It was a known issue, which an independent model-run test reproduced.
 
 Before a write's growth the mount dropped the padded last page, and again after each fault that had read it. The file never
 reached that size, so every fault did.

@@ -1,6 +1,6 @@
 # Lowering the kernel's size zeroes a page in a pipe
 
-**Found by** an independent model-run run of the page cache's tests under load.
+**Found by** a model's independent run of the page cache's tests under load.
 
 **Showed as** Zeros in the output of sendfile while another host rewrote the file and this host copied into it: 6 of 9 runs, and
 none of 9 with 0.3.

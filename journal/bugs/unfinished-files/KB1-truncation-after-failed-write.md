@@ -1,6 +1,6 @@
 # A failed asynchronous write changed the file's size
 
-Known before this round; an independent model-run test reproduced it: half of another host's appends vanished, and a shortened
+It was a known issue, which an independent model-run test reproduced: half of another host's appends vanished, and a shortened
 file grew back with zeros.
 
 After such a write the kernel truncates the file to its cached size, with the request of `ftruncate`. The mount checked the size

@@ -1,6 +1,6 @@
 # A publish takes over 3 s if the catalog changes its leader
 
-**Found by** an independent model-run run of the fault tests under load.
+**Found by** a model's independent run of the fault tests under load.
 
 **Showed as** A publish of 3.2 to 3.5 s when the disk of the catalog's leader filled up, in 1 of about 35 rounds, also with 0.3.
 The limit of that test is 3 s.
