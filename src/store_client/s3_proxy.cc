@@ -15,6 +15,7 @@ constexpr size_t kDamageConfirmationCount = 2;
 constexpr Duration kReplyDuration = 300ms;
 // More would all finish at once, and then leave the uplink idle while they are read back.
 constexpr size_t kMaxConcurrentUploadCount = 4;
+constexpr Duration kMaxUploadInterval = 2s;
 
 }  // namespace
 
@@ -76,14 +77,24 @@ Task<Result<BufferList>> S3Proxy::ReadRange(ObjectRange range) {
   co_return MakeError(ErrorCode::kUnavailable, cause, "cannot read object {}: {}", range.object, error);
 }
 
+Task<> S3Proxy::WaitForUploadStart() {
+  const TimePoint now = context_.runtime.Now();
+  last_upload_start_time_ = std::max(now, last_upload_start_time_ + upload_interval_);
+  co_await context_.runtime.Sleep(last_upload_start_time_ - now);
+}
+
 Task<Status> S3Proxy::PutObject(PutS3ObjectRequest request) {
   Semaphore::Permit permit = co_await upload_permits_.Acquire();
+  co_await WaitForUploadStart();
+  const TimePoint start_time = context_.runtime.Now();
   const ObjectId object = request.target;
   const std::vector<NodeInfo> stores = ListStores(object, 1);
   if (stores.empty()) co_return MakeError(ErrorCode::kUnavailable, "the cluster has no store");
   ROWAN_CO_ASSIGN_OR_RETURN(const PutS3ObjectResponse put,
                             co_await CallStore(stores.front(), std::move(request), kS3TransferTimeout));
   ROWAN_CO_RETURN_IF_ERROR(put.status);
+  upload_interval_ =
+      std::min<Duration>((context_.runtime.Now() - start_time) / (kMaxConcurrentUploadCount + 1), kMaxUploadInterval);
   permit = {};
   ROWAN_CO_ASSIGN_OR_RETURN(
       const InspectS3ObjectResponse stored,

@@ -33,6 +33,9 @@ class S3Proxy {
   std::vector<NodeInfo> ListStores(const ObjectId& object, size_t max_count) {
     return ListS3Proxies(context_.cluster.topology(), object, max_count, &health_);
   }
+  // Spreads the starts of the uploads, so that some use the link while others read their sources or wait for the
+  // server.
+  Task<> WaitForUploadStart();
   template <typename Request>
   Task<Result<typename Request::Response>> CallStore(NodeInfo store, Request request, Duration timeout);
 
@@ -40,6 +43,8 @@ class S3Proxy {
   const PayloadOptions& options_;
   StoreHealth& health_;
   Semaphore upload_permits_;
+  TimePoint last_upload_start_time_;
+  Duration upload_interval_{};
 };
 
 }  // namespace rowan

@@ -131,11 +131,12 @@ def test_show_is_archived_under_faults_rendered_and_recalled(create_cluster, fus
     are_nodes_restarted.set()
     wait_until_archived(cluster)
 
-    def has_no_garbage():
+    def measure_collected_bucket():
+        """Without `gc`, an object that no commit has named stays until the next periodic sweep."""
         cluster.run("gc", check=False)
-        return sum(list_data_objects(server, bucket, prefix).values()) < sum(sizes) + MIB
+        return sum(list_data_objects(server, bucket, prefix).values())
 
-    wait_until(has_no_garbage, "the failed puts are deleted", MOVE_TIMEOUT)
+    wait_until(lambda: measure_collected_bucket() < sum(sizes) + MIB, "the failed puts are deleted", MOVE_TIMEOUT)
     objects = list_data_objects(server, bucket, prefix)
     assert sum(objects.values()) / len(objects) > 32 * MIB
     assert not any(PLAINTEXT_MARK in server.send_request("GET", f"/{bucket}/{key}") for key in objects)
@@ -149,7 +150,7 @@ def test_show_is_archived_under_faults_rendered_and_recalled(create_cluster, fus
 
     cluster.run("volume", "set", "show", "--cold-class", "none")
     cluster.run("volume", "recall", "show", timeout=MOVE_TIMEOUT)
-    wait_until(lambda: not list_data_objects(server, bucket, prefix), "the bucket is empty", MOVE_TIMEOUT)
+    wait_until(lambda: measure_collected_bucket() == 0, "the bucket is empty", MOVE_TIMEOUT)
     cluster.run("storage-class", "remove", "archive")
     assert set(server.list_objects(bucket)) == {f"{prefix}owner", "studio/rowan-0000000000000001/1-1-1"}
     restart_nodes(cluster, "gateway-0")

@@ -15,6 +15,7 @@ constexpr Duration kMinHostWait = 50ms;
 constexpr Duration kMaxHostWait = 500ms;
 constexpr int kHostWaitPerReadDuration = 4;
 constexpr int kAveragedReadCount = 4;
+constexpr int kSaturatedDurationFactor = 2;
 
 }  // namespace
 
@@ -23,6 +24,11 @@ void S3Health::RecordRead(const Status& result) { read_error_ = IsObjectDamage(r
 void S3Health::RecordReadDuration(Duration duration) {
   const Duration mean = mean_read_duration_.value_or(duration);
   mean_read_duration_ = mean + (duration - mean) / kAveragedReadCount;
+  min_read_duration_ = std::min(min_read_duration_, duration);
+}
+
+bool S3Health::IsLinkSaturated() const {
+  return mean_read_duration_ && *mean_read_duration_ > kSaturatedDurationFactor * min_read_duration_;
 }
 
 Duration S3Health::GetHostWait() const {

@@ -37,6 +37,8 @@ class S3Health {
   // Ok unless the last read has failed for a reason that is not its object's own.
   const Status& read_error() const { return read_error_; }
   bool AreReadsImpaired() const { return !read_error_.ok() || IsSlow(); }
+  // Whether requests take so much longer than the fastest one that further ones would only delay them.
+  bool IsLinkSaturated() const;
   // How long a host's read may wait here. It takes a share of its gateway's admission and of its host's window, which
   // hot data needs too, so the host is told to retry once the read takes much longer than usual.
   Duration GetHostWait() const;
@@ -56,6 +58,7 @@ class S3Health {
 
   Runtime& runtime_;
   std::optional<Duration> mean_read_duration_;
+  Duration min_read_duration_ = Duration::max();
   Status read_error_;
   Status ownership_error_;
   Observation put_error_;

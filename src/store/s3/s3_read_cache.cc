@@ -119,7 +119,9 @@ Task<Result<Buffer>> S3ReadCache::ReadRange(S3Bucket& bucket, ReadS3ObjectReques
     if (!entry->damage.ok()) damage = entry->damage;
   }
   S3Health& health = bucket.health();
-  if (!health.AreReadsImpaired()) StartReadAhead(bucket, object, first_index, end_index);
+  if (!health.AreReadsImpaired() && !health.IsLinkSaturated()) {
+    StartReadAhead(bucket, object, first_index, end_index);
+  }
   const Duration timeout = request.is_background ? request.max_wait : std::min(health.GetHostWait(), request.max_wait);
   Result<Buffer> data = co_await RunWithTimeout(runtime_, timeout, JoinSegments(std::move(segments), request.range));
   if (data.code() != ErrorCode::kOutcomeUnknown) co_return data;
