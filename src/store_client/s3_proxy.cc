@@ -101,6 +101,10 @@ Task<Status> S3Proxy::PutObject(PutS3ObjectRequest request) {
       co_await CallStore(stores.front(), InspectS3ObjectRequest{object, /*verifies_content=*/true},
                          kS3TransferTimeout));
   ROWAN_CO_RETURN_IF_ERROR(stored.status);
+  // The command that removes a class lists the bucket once the topology has spread, and so finds every earlier put.
+  if (FindPlacementGroup(context_.cluster.topology(), object.placement.group())->is_closed) {
+    co_return MakeError(ErrorCode::kUnavailable, "the class has been removed");
+  }
   if (stored.copy.state == CopyState::kPresent && stored.digest == put.digest) co_return {};
   co_return MakeError(ErrorCode::kUnavailable, "the bucket has confirmed the put of object {}, but returns {}", object,
                       stored.copy.state == CopyState::kMissing ? "nothing" : "wrong bytes");

@@ -95,6 +95,15 @@ class BucketTest : public BucketHolder, public ScenarioTest {
     return WaitUntil([&] { return DescribeProblems().find(text) != std::string::npos; });
   }
 
+  RecallObjectsRequest MakeFullRecall() {
+    RecallObjectsRequest recall{volume_.group, volume_.id};
+    recall.policy_revision = Run(cluster_->CallCatalog(LookUpVolumeRequest{volume_.id}))->cold_policy->revision;
+    for (const ObjectUsage& usage : *Run(cluster_->CallShard(ListVolumeObjectsRequest{volume_.group, volume_.id}))) {
+      if (!usage.is_forward_target) recall.objects.push_back(usage.object);
+    }
+    return recall;
+  }
+
   void InjectFault(BucketFault fault, std::optional<BucketOperation> affected_operation = std::nullopt) {
     bucket_.choose_fault = [=](BucketOperation operation, const std::string& key) {
       return !affected_operation || (operation == affected_operation && key != kMarkerKey) ? fault : BucketFault();
@@ -237,6 +246,41 @@ TEST_F(BucketTest, HotDataIsUnaffectedByReadsThatWaitForTheBucket) {
   }
 }
 
+TEST_F(BucketTest, RecallPutsNothingIntoTheBucket) {
+  StartBucketCluster();
+  ArchiveFiles(8);
+  SetColdClass("");
+  cluster_->RunFor(5s);
+  const uint64_t written_bytes = cluster_->GetMetric("store_s3_written_bytes_total");
+  // Each step leaves the object sparser.
+  for (RecallObjectsRequest recall = MakeFullRecall(); !recall.objects.empty(); recall.objects.pop_back()) {
+    RecallObjectsRequest step = recall;
+    step.objects = {recall.objects.back()};
+    ASSERT_THAT(Run(cluster_->CallShard(step)), IsOk());
+    cluster_->RunFor(2s);
+  }
+  EXPECT_TRUE(WaitUntil([&] { return MeasureBucket() == 0; }));
+  EXPECT_EQ(cluster_->GetMetric("store_s3_written_bytes_total"), written_bytes);
+}
+
+TEST_F(BucketTest, PutThatOutlastsItsClassLeavesNothing) {
+  StartBucketCluster();
+  bool has_put_started = false;
+  bucket_.choose_fault = [&](BucketOperation operation, const std::string& key) {
+    const bool is_object_put = operation == kPut && key != kMarkerKey;
+    has_put_started |= is_object_put;
+    return is_object_put ? BucketFault{.delay = 20s} : BucketFault();
+  };
+  WriteFiles(2);
+  SetColdClass();
+  ASSERT_TRUE(WaitUntil([&] { return has_put_started; }));
+  SetColdClass("");
+  ASSERT_THAT(Run(cluster_->CallCatalog(RemoveS3ClassRequest{{}, "archive"})), IsOk());
+  cluster_->RunFor(1min);
+  EXPECT_EQ(MeasureBucket(), 0);
+  ExpectContent();
+}
+
 class BucketCopyTest : public BucketTest {
  protected:
   // The same seed gives the same cluster, so a second call is like a restore of a backup of the first one.
@@ -311,11 +355,7 @@ TEST_F(BucketTest, DataMovesBothWaysUnderRandomFaults) {
     ASSERT_TRUE(WaitUntilArchived());
     ExpectContent();
 
-    RecallObjectsRequest recall{volume_.group, volume_.id};
-    recall.policy_revision = Run(cluster_->CallCatalog(LookUpVolumeRequest{volume_.id}))->cold_policy->revision;
-    for (const ObjectUsage& usage : *Run(cluster_->CallShard(ListVolumeObjectsRequest{volume_.group, volume_.id}))) {
-      if (!usage.is_forward_target) recall.objects.push_back(usage.object);
-    }
+    const RecallObjectsRequest recall = MakeFullRecall();
     ASSERT_TRUE(WaitUntil([&] {
       const Result<RecallProgress> progress = Run(cluster_->CallShard(recall));
       return progress.ok() && progress->remaining_bytes == 0;

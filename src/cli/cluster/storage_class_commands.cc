@@ -175,17 +175,25 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   return {};
 }
 
+Status CheckIsEmpty(AdminClient& admin, PlacementGroupId group, const std::string& name) {
+  ROWAN_ASSIGN_OR_RETURN(const S3SweepReport report,
+                         admin.runtime().Run(CallS3Proxy(admin, SweepS3ClassRequest{group}, kSweepTimeout)));
+  if (report.remaining_object_count == 0) return {};
+  return MakeError(ErrorCode::kNotEmpty,
+                   "class {} still has {} objects ({}); recall or purge their volumes, and run `rowan gc`", name,
+                   report.remaining_object_count, FormatSize(report.remaining_bytes));
+}
+
 Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const auto entry, FetchS3Class(*admin, arguments.name));
-  ROWAN_ASSIGN_OR_RETURN(const S3SweepReport report,
-                         admin->runtime().Run(CallS3Proxy(*admin, SweepS3ClassRequest{entry.first}, kSweepTimeout)));
-  if (report.remaining_object_count > 0) {
-    return MakeError(ErrorCode::kNotEmpty,
-                     "class {} still has {} objects ({}); recall or purge their volumes, and run `rowan gc`",
-                     arguments.name, report.remaining_object_count, FormatSize(report.remaining_bytes));
-  }
+  ROWAN_RETURN_IF_ERROR(CheckIsEmpty(*admin, entry.first, arguments.name));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RemoveS3ClassRequest{admin->CreateRequestId(), arguments.name}));
+  // A put may have ended between the first listing and the removal.
+  if (const Status status = CheckIsEmpty(*admin, entry.first, arguments.name); !status.ok()) {
+    return MakeError(status.code, "the class has been removed, but keep its bucket and credentials for now: {}",
+                     status);
+  }
   PrintResult(options, DescribeBucket(entry.second),
               fmt::format("Removed class {}. You can revoke its credentials, and delete {}owner from the bucket.",
                           arguments.name, GetS3Directory(entry.second)));

@@ -120,6 +120,8 @@ Task<> Archiver::StartDuePasses() {
 
 bool Archiver::IsPassDue(VolumeId volume, VolumeState& state, const Goal& goal, const VolumeSummary& summary) {
   if (!goal.policy.revision && goal.closed_group_count == 0) return false;
+  // A pass would repack the targets that the recall is about to empty.
+  if (mover_.IsRecalling(volume)) return false;
   if (state.goal != goal) return true;
   const Duration idle_duration = context_.runtime.Now() - state.pass_end_time;
   if (idle_duration < kListingTimeDivisor * state.listing_duration) return false;

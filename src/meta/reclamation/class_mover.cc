@@ -21,6 +21,8 @@ constexpr size_t kBucketBatchCount = 8;
 constexpr uint64_t kMinBusyRequestRate = 20;
 constexpr Duration kLoadRefreshInterval = 250ms;
 constexpr Duration kCatalogTimeout = 1s;
+// A recall counts as ended after this long without a move.
+constexpr Duration kMaxRecallPause = 5s;
 
 }  // namespace
 
@@ -69,11 +71,25 @@ Task<Semaphore::Permit> ClassMover::WaitForTurn(const MoveBatch& batch) {
   co_return permit;
 }
 
+void ClassMover::RecordRecall(const MoveBatch& batch) {
+  if (!batch.storage_class.empty() || batch.objects.empty()) return;
+  const TimePoint now = context_.runtime.Now();
+  std::erase_if(recall_end_times_, [&](const auto& entry) { return entry.second <= now; });
+  recall_end_times_[batch.objects.front().object.volume] = now + kMaxRecallPause;
+}
+
+bool ClassMover::IsRecalling(VolumeId volume) const {
+  const auto found = recall_end_times_.find(volume);
+  return found != recall_end_times_.end() && context_.runtime.Now() < found->second;
+}
+
 Task<Status> ClassMover::Move(MoveBatch batch) {
   // While the class cannot take the batch, its sources are neither read nor inspected.
   ROWAN_CO_RETURN_IF_ERROR(ChoosePlacement(batch));
   const TimePoint start_time = context_.runtime.Now();
+  RecordRecall(batch);
   const Status status = co_await ForwardToNewObject(batch);
+  RecordRecall(batch);
   windows_[batch.storage_class].RecordBatch(context_.runtime.Now() - start_time, status.ok());
   if (status.ok() || status.code == ErrorCode::kNoSpace || batch.objects.size() == 1) co_return status;
   std::vector<ObjectRange> readable_objects = co_await ListReadableObjects(context_, shard_, batch.objects);

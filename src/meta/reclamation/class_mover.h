@@ -32,6 +32,8 @@ class ClassMover {
   Task<Semaphore::Permit> WaitForTurn(const MoveBatch& batch);
   // If some objects are lost, corrupt or unreachable, it moves the others and returns an error.
   Task<Status> Move(MoveBatch batch);
+  // Whether a move of `volume` to the default class has just started or ended.
+  bool IsRecalling(VolumeId volume) const;
 
  private:
   // The load of the cluster, which is at most kLoadRefreshInterval old while batches start.
@@ -43,6 +45,7 @@ class ClassMover {
   };
 
   Task<> RefreshLoad();
+  void RecordRecall(const MoveBatch& batch);
   size_t GetMaxBatchCount(const std::string& storage_class) const;
   Task<Status> ForwardToNewObject(const MoveBatch& batch);
   Result<PlacementChoice> ChoosePlacement(const MoveBatch& batch);
@@ -57,6 +60,7 @@ class ClassMover {
   // While hosts are busy, batches start one after the other, each at `next_start_time_`.
   Semaphore start_mutex_{1};
   TimePoint next_start_time_;
+  std::map<VolumeId, TimePoint> recall_end_times_;
 };
 
 }  // namespace rowan

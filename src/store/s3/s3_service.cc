@@ -197,9 +197,6 @@ Task<Result<uint64_t>> S3Service::PutObject(Class& storage_class, PutS3ObjectReq
   ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await storage_class.ownership.ConfirmOwnership()));
   ROWAN_CO_ASSIGN_OR_RETURN(Buffer encrypted,
                             co_await bucket.EncryptObject(request.target, reader_, std::move(request.sources)));
-  if (bucket.settings().is_removed) {
-    co_return MakeError(ErrorCode::kUnavailable, "class {} has been removed", bucket.settings().name);
-  }
   ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await bucket.PutObject(request.target, encrypted)));
   co_return ComputeTagDigest(encrypted.view());
 }
