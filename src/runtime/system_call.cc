@@ -89,6 +89,8 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_renameat:
     case SYS_renameat2:
       return {CallKind::kRename};
+    case SYS_open_by_handle_at:
+      return {CallKind::kHandleOpen};
     case SYS_ftruncate:
       return {CallKind::kTruncate};
     default:

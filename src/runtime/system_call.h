@@ -22,6 +22,7 @@ enum class CallKind : uint8_t {
   kWrite,
   kSplice,  // Also sendfile and copy_file_range.
   kOpen,
+  kHandleOpen,  // open_by_handle_at.
   kRename,
   kTruncate,       // Only ftruncate.
   kOtherPathCall,  // Such as stat, unlink and chmod.

@@ -60,6 +60,20 @@ def test_handle_opens_its_file_in_another_mount_until_that_is_removed(mounts):
         use_handle(second, removed, read_file)
 
 
+def test_handle_of_a_removed_file_is_stale_although_the_kernel_has_its_inode(mounts):
+    local, remote = mounts
+    (remote / "frame").write_text("frame")
+    root = os.open(local, os.O_RDONLY)
+    pin = os.open(local / "frame", os.O_PATH)  # Keeps the inode in the kernel, without a request.
+    try:
+        handle = get_handle(local / "frame")
+        (remote / "frame").unlink()
+        assert LIBC.open_by_handle_at(root, handle, os.O_RDONLY) < 0 and ctypes.get_errno() == errno.ESTALE
+    finally:
+        os.close(pin)
+        os.close(root)
+
+
 def test_handle_of_another_source_or_a_snapshot_is_stale(shots_cluster):
     shots_cluster.run("volume", "create", "assets")
     shots, assets, all_volumes = (shots_cluster.mount(source).path for source in ("shots", "assets", "--all"))

@@ -116,9 +116,15 @@ bool AttributeResolver::HasLookedUpFile(pid_t thread_id, InodeId inode) {
   return found.ok() && found->inode == inode && S_ISREG(found->mode);
 }
 
+bool AttributeResolver::HasFoundCheckedFile(pid_t thread_id, InodeId inode) {
+  const Thread* const thread = threads_.Find(thread_id);
+  return thread != nullptr && thread->has_found_checked_file && thread->checked_file->inode == inode;
+}
+
 Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id, InodeId inode,
                                                                 bool is_directory_check) {
   const bool is_found_file = HasLookedUpFile(thread_id, inode);
+  const bool has_found_file = is_found_file || HasFoundCheckedFile(thread_id, inode);
   ForgetThread(thread_id);
   size_t* const check_count = is_directory_check ? check_counts_.Find(inode) : nullptr;
   if (check_count != nullptr && ++*check_count % kChecksPerLeaseRequest == 0 &&
@@ -128,7 +134,11 @@ Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id,
   const GetAttributesQuery query{inode, /*is_for_traversal=*/is_directory_check};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
                             co_await (is_found_file ? FetchFileAttributes(thread_id, inode) : reader_.RunQuery(query)));
-  if (S_ISREG(attributes.mode)) GetThread(thread_id).checked_file = attributes;
+  if (S_ISREG(attributes.mode)) {
+    Thread& thread = GetThread(thread_id);
+    thread.checked_file = attributes;
+    thread.has_found_checked_file = has_found_file;
+  }
   if (S_ISDIR(attributes.mode) && check_counts_.Find(inode) == nullptr) check_counts_.Insert(inode, 0);
   co_return attributes;
 }
@@ -145,8 +155,9 @@ Task<Result<Attributes>> AttributeResolver::FetchFileAttributes(pid_t thread_id,
 }
 
 // Other sources of an OPEN than `open`, such as fanotify, may make no check.
-Task<Result<Attributes>> AttributeResolver::AnswerOpen(Caller& caller, InodeId inode, int flags) {
+Task<Result<Attributes>> AttributeResolver::AnswerOpen(Caller& caller, InodeId inode, int flags, bool is_open) {
   const GetAttributesQuery query{inode};
+  const bool has_found_file = HasFoundCheckedFile(caller.thread_id(), inode);
   const Thread* const thread = threads_.Find(caller.thread_id());
   Attributes file = thread != nullptr ? thread->checked_file.value_or(Attributes{}) : Attributes{};
   ForgetThread(caller.thread_id());
@@ -156,6 +167,14 @@ Task<Result<Attributes>> AttributeResolver::AnswerOpen(Caller& caller, InodeId i
   if (!should_inspect ||
       (co_await inspector_.FindSystemCall(caller.thread_id(), WaitingRequest::kOther)).kind != CallKind::kOpen) {
     ROWAN_CO_ASSIGN_OR_RETURN(file, co_await reader_.RunQuery(query));
+  }
+  // A path may have led to the file before its removal. But the kernel resolves the handle of a cached inode without a
+  // LOOKUP, at any time afterwards.
+  if (file.link_count == 0 && !IsPartial(file) && !is_open && GetRequiredBits(flags) != S_IXOTH) {
+    const CallKind call = (co_await inspector_.FindSystemCall(caller.thread_id(), WaitingRequest::kOther)).kind;
+    if (call == CallKind::kHandleOpen || (call != CallKind::kOpen && !has_found_file)) {
+      co_return MakeError(ErrorCode::kStale);
+    }
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckOpen(caller, file, flags));
   co_return file;

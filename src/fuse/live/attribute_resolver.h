@@ -30,8 +30,8 @@ class AttributeResolver {
   bool HasLookedUpFile(pid_t thread_id, InodeId inode);
   // With `is_directory_check`, only the type, mode and owner are fresh.
   Task<Result<Attributes>> AnswerGetAttributes(pid_t thread_id, InodeId inode, bool is_directory_check);
-  // It also checks the caller's permissions.
-  Task<Result<Attributes>> AnswerOpen(Caller& caller, InodeId inode, int flags);
+  // It also checks the caller's permissions. `is_open` says whether this host has the file open already.
+  Task<Result<Attributes>> AnswerOpen(Caller& caller, InodeId inode, int flags, bool is_open);
 
   // Call it before a request of a call that the kernel will not repeat again.
   void RecordRepeatedCall(pid_t thread_id) { GetThread(thread_id).is_repeated_call = true; }
@@ -49,6 +49,7 @@ class AttributeResolver {
   // A thread's requests from its last GETATTR on. They may be of earlier calls.
   struct Thread {
     std::optional<Attributes> checked_file;
+    bool has_found_checked_file = false;  // By a LOOKUP, which only GETATTRs of that file have followed.
     Lookup previous_lookup;
     Lookup last_lookup;
     TimePoint repetition_deadline = TimePoint::min();  // Until then, the kernel is certain to repeat `last_lookup`.
@@ -64,6 +65,7 @@ class AttributeResolver {
   // For the GETATTR of a file that the thread has just looked up. If it is opening the file, one validation brings the
   // attributes and the watch.
   Task<Result<Attributes>> FetchFileAttributes(pid_t thread_id, InodeId inode);
+  bool HasFoundCheckedFile(pid_t thread_id, InodeId inode);
   Task<bool> IsRenameRace(pid_t thread_id);
   void RecordInode(const Name& name, InodeId inode);
 

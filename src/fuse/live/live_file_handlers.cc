@@ -206,8 +206,9 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   ROWAN_CO_RETURN_IF_ERROR(CheckPidNamespace(request));
   Caller caller = GetCaller(request);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                            co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags, open_files_.contains(InodeId(node))));
   PendingHandle handle(*this, attributes.inode, file.flags);
   co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
 }
