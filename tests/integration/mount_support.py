@@ -11,13 +11,18 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import ROWAN_BINARY, wait_until
 
 MIB = 1 << 20
 RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
 # Above the time for which an inode must be unchanged before it is leased.
 QUIET_SECONDS = 2.5
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def skip_under_thread_sanitizer(reason):
+    if b"__tsan_init" in ROWAN_BINARY.read_bytes():
+        pytest.skip(f"under ThreadSanitizer, {reason}")
 
 
 def run(*command, timeout=600, **options):

@@ -2,9 +2,7 @@
 
 import os
 
-import pytest
-
-from harness import ROWAN_BINARY
+from mount_support import skip_under_thread_sanitizer
 
 FILE_SIZE = 4 << 20
 EXTENT_COUNT = 1_500_000
@@ -17,8 +15,7 @@ def read_in_one_call(path):
 
 
 def test_file_of_one_byte_extents_is_read_live_and_released(create_cluster, fuse):
-    if b"__tsan_init" in ROWAN_BINARY.read_bytes():
-        pytest.skip("under ThreadSanitizer, decoding a chunk of 262,144 extents exceeds the timeout of a validation")
+    skip_under_thread_sanitizer("decoding a chunk of 262,144 extents exceeds the timeout of a validation")
     cluster = create_cluster("--sites", 1)
     cluster.run("volume", "create", "shots")
     path = cluster.mount("shots").path / "fragmented"

@@ -16,7 +16,7 @@ import pytest
 from format_archives import start_archived_cluster
 from harness import ROWAN_BINARY, run_rowan, wait_until
 from mirror_support import SMALL_CLUSTER, run_mirror
-from mount_support import MIB, acquire_leases, expect_errno, requires_root
+from mount_support import MIB, acquire_leases, expect_errno, requires_root, skip_under_thread_sanitizer
 from permission_support import NOBODY_ID, issue_grant
 from release_support import kill_supervisors
 from transaction_support import (begin_transaction, commit_transaction, create_asset, finish_script, list_transactions,
@@ -297,6 +297,7 @@ def test_full_quota_fails_the_write_and_frees_its_space(shots_cluster, asset_pat
 
 @requires_root
 def test_unprivileged_user_works_at_the_directory_s_own_path(asset_paths):
+    skip_under_thread_sanitizer("every process has a second thread, so it cannot create a user namespace")
     local, remote = asset_paths
     (local / "maps").mkdir()
     for path in (local, local / "maps", local / "model"):
