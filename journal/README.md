@@ -13,6 +13,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): The benchmarks and their parameters
 - [branches](branches.md): Branches: the private copy of a transaction
+- [buckets](buckets.md): An S3 bucket as a storage class
 - [bulk-lanes](bulk-lanes.md): Short calls beside bulk data
 - [busy-direct-path](busy-direct-path.md): The direct path on a busy farm
 - [busy-hosts](busy-hosts.md): Latency mechanisms on a busy host
@@ -46,15 +47,18 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [frame-sequences](frame-sequences.md): Read-ahead across frames
 - [fuse](fuse.md): FUSE mounts and the NBD server
 - [gateway-choice](gateway-choice.md): Which gateway a session uses, and which store a read uses
+- [gateway-groups](gateway-groups.md): Which gateways a host reads releases through
 - [group-loops](group-loops.md): A loop per Raft group, and reads off the loop
 - [guesses-under-contention](guesses-under-contention.md): Guesses when cores or sites are the limit
 - [host-cache](host-cache.md): The host's disk cache
 - [host-wake-ups](host-wake-ups.md): What wakes a slow host
 - [identity](identity.md): Who is at the other end of a connection
+- [idle-and-attach-costs](idle-and-attach-costs.md): Three regressions against 0.2: an idle catalog, the first open and a short cold read
 - [inferences](inferences.md): What a mount may infer (I19)
 - [job-traces](job-traces.md): Replaying what a job has read
 - [kernel-cache](kernel-cache.md): The kernel's cache of a live mount
 - [large-differences](large-differences.md): Large differences between releases
+- [leader-packets](leader-packets.md): The packets of a busy leader
 - [leases](leases.md): Cache coherence: validation, and leases whose term only the client measures
 - [live-task-costs](live-task-costs.md): What a render task costs the live side
 - [local-cluster](local-cluster.md): Starting and stopping a local cluster
@@ -73,12 +77,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [mount-threads](mount-threads.md): Threads for mounts, and the cost of `current`
 - [move-resumption](move-resumption.md): A move continues under a new leader
 - [nbd-threads](nbd-threads.md): Threads for an NBD export's small requests
+- [nfs-failover](nfs-failover.md): Two exporters
 - [object-log](object-log.md): The object log
 - [old-disks](old-disks.md): Old disks: stores as witnesses (I15)
 - [old-kernels](old-kernels.md): Kernels that split calls
 - [old-versions](old-versions.md): Old versions: their data opens, their programs do not run
 - [overload](overload.md): Overload, and background work on the leader
 - [packages](packages.md): Packages for older distributions
+- [packet-pacing](packet-pacing.md): Sharing packets between gateways, stores and hosts
 - [page-cache](page-cache.md): The kernel's pages of live files
 - [page-faults](page-faults.md): Fresh memory on the write path
 - [partial-failures](partial-failures.md): Partial failures, and a health check that is true
@@ -110,6 +116,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [shared-mappings](shared-mappings.md): Shared mappings of live files
 - [simulator](simulator.md): The deterministic simulator
 - [site-cache](site-cache.md): A site's payload as a cache
+- [site-channels](site-channels.md): Sites that carry some channels
 - [site-overflow](site-overflow.md): Reading releases from gateways while a site queues
 - [sites](sites.md): Staging and serving releases at sites
 - [slow-links](slow-links.md): Slow links
@@ -121,6 +128,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [space-accounting](space-accounting.md): Space and quotas
 - [spare-capacity](spare-capacity.md): Prefetching with spare capacity
 - [staging-timeout](staging-timeout.md): A bounded wait for staged payload
+- [storage-classes](storage-classes.md): Storage classes
 - [store-steady-state](store-steady-state.md): The stores' background work under sustained load
 - [task-exchanges](task-exchanges.md): The exchanges of a render task with the leader
 - [term-polls](term-polls.md): Validations in two round trips
@@ -136,6 +144,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [volume-move](volume-move.md): Moving a volume between shards
 - [watches](watches.md): Watches and lock waiters at the farm's size
 - [wave-accounting](wave-accounting.md): Where a render task's device requests, time and CPU go on one machine
+- [wave-limits](wave-limits.md): What bounds the wave: flushes, the tail and a cold host's CPU time
+- [whole-farm](whole-farm.md): The whole farm: the wave, a release, the peak load and faults
 - [workers](workers.md): Several cores for gateways, sites and stores
 - [write-back-failures](write-back-failures.md): Failures of buffered changes
 - [write-back-pieces](write-back-pieces.md): The size of write-back pieces
@@ -179,6 +189,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 - [client4-9-two-renamed-names](bugs/directories/client4-9-two-renamed-names.md): A caller in another PID namespace got ESTALE for two renamed siblings
 - [client9-2-directory-moved-onto-cached-name](bugs/directories/client9-2-directory-moved-onto-cached-name.md): client9-2: a directory that was moved onto a cached name gave ESTALE
+- [copy-hides-snapshots](bugs/directories/copy-hides-snapshots.md): `tree copy` could create `.snapshots`
 - [history-6-moved-directory-estale](bugs/directories/history-6-moved-directory-estale.md): Paths below a moved directory gave ESTALE beside other renames
 - [KB15-two-hosts-win-one-rename](bugs/directories/KB15-two-hosts-win-one-rename.md): Two hosts won one rename, for callers in another PID namespace
 - [lock3-2-hidden-caller-estale](bugs/directories/lock3-2-hidden-caller-estale.md): A caller in another PID namespace got ESTALE for a path with two renamed components
@@ -194,6 +205,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [probe-1-generation-of-a-renamed-volume](bugs/directories/probe-1-generation-of-a-renamed-volume.md): The root of a renamed volume kept its old owner in the kernel
 - [read10-8-rename-below-moved-directories](bugs/directories/read10-8-rename-below-moved-directories.md): A rename below two moved directories gets ESTALE beside unrelated renames (open)
 - [rename7-1-refusal-after-lost-race](bugs/directories/rename7-1-refusal-after-lost-race.md): A hidden caller got ESTALE in the rename that followed a lost one
+- [wrong-totals-had-no-repair](bugs/directories/wrong-totals-had-no-repair.md): Wrong directory totals had no repair
 
 ## Bugs: floors
 
@@ -285,6 +297,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [copy3-6-fsck-misses-lost-data](bugs/mounts/copy3-6-fsck-misses-lost-data.md): copy3-6: `fsck` passes a mirror whose files lack data
 - [execve-1-inspection-blocks-on-old-kernels](bugs/mounts/execve-1-inspection-blocks-on-old-kernels.md): An inspection waits for an execve before Linux 5.8
 - [fence5-3-descriptor-of-reused-name](bugs/mounts/fence5-3-descriptor-of-reused-name.md): `cp` wrote into the old volume of a reused name
+- [handle-after-restore](bugs/mounts/handle-after-restore.md): handle-after-restore: a file handle can open a newer file in a restored cluster (open)
 - [history-10-setattr-loses-handle](bugs/mounts/history-10-setattr-loses-handle.md): A repeated truncation lost its handle
 - [history-7-takeover-crash](bugs/mounts/history-7-takeover-crash.md): A takeover crashed while the catalog was slow
 - [history-9-write-fails-after-restart](bugs/mounts/history-9-write-fails-after-restart.md): A write that failed after a restart left no mark
@@ -299,15 +312,17 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB43-spurious-errors](bugs/mounts/KB43-spurious-errors.md): Spurious EINTR, ESTALE, EOVERFLOW and ENOSPC (open)
 - [KB46-memory-bounds](bugs/mounts/KB46-memory-bounds.md): KB46: memory has no single bound per NBD server or `mount --all`
 - [KB9-refused-open-on-old-mount](bugs/mounts/KB9-refused-open-on-old-mount.md): A mount that 0.2 created emptied a running program
-- [kernel-cache-start](bugs/mounts/kernel-cache-start.md): kernel-cache-start: a stopped mount and a starved caller can leave a directory's attributes stale
+- [kernel-cache-start](bugs/mounts/kernel-cache-start.md): kernel-cache-start: a stopped mount and a starved caller left a directory's attributes stale
 - [killed-creator-leaves-file-open](bugs/mounts/killed-creator-leaves-file-open.md): A killed creator left its file `open`
 - [mount-15-stale-root-acl](bugs/mounts/mount-15-stale-root-acl.md): Under --all, the ACL of a volume's root was stale
 - [mount-16-lease-after-restart](bugs/mounts/mount-16-lease-after-restart.md): After a restart, a saved open file could not be renamed elsewhere
 - [mount-20-umount-in-outage](bugs/mounts/mount-20-umount-in-outage.md): umount in an outage leaves both processes (open)
 - [mount-22-killed-takeover](bugs/mounts/mount-22-killed-takeover.md): After a killed takeover, the next server aborted
 - [mount-crash-loop](bugs/mounts/mount-crash-loop.md): Frequent crashes of a mount stall its writes (open)
+- [mount-over-dead-mount](bugs/mounts/mount-over-dead-mount.md): A mount over the mount of a stopped cluster waited without a reason
 - [operator2-1-reused-inode-number](bugs/mounts/operator2-1-reused-inode-number.md): `import` linked a file to the copy of another
 - [read10-7-closed-waiter-takeover](bugs/mounts/read10-7-closed-waiter-takeover.md): A lock waiter whose descriptor was closed kept its lock after a takeover
+- [removed-file-opens-by-handle](bugs/mounts/removed-file-opens-by-handle.md): A handle opened a file that had been removed
 - [review-10-thread-limit](bugs/mounts/review-10-thread-limit.md): review-10: a node aborts if it cannot start a thread
 - [ring-keeps-lock](bugs/mounts/ring-keeps-lock.md): ring-keeps-lock: a killed mount's successor never starts (fixed)
 - [stress-13-address-space](bugs/mounts/stress-13-address-space.md): stress-13: a mount crashes under `ulimit -v`, and its crash handler loops
@@ -337,7 +352,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [client7-4-snapshot-read-into-mapping](bugs/page-cache/client7-4-snapshot-read-into-mapping.md): An `O_DIRECT` read of a snapshot into a shared mapping deadlocked the mount
 - [client9-1-reads-through-overlayfs](bugs/page-cache/client9-1-reads-through-overlayfs.md): A read through overlayfs got EINTR, or lost its bytes in a mapping
 - [client9-4-mmap-blocks-all-workers](bugs/page-cache/client9-4-mmap-blocks-all-workers.md): client9-4 to client9-6: one process's `mmap` blocked all workers of a mount
-- [cpu-time-inference](bugs/page-cache/cpu-time-inference.md): cpu-time-inference: a thread can seem to have run although it has not (open)
+- [cpu-time-inference](bugs/page-cache/cpu-time-inference.md): cpu-time-inference: a thread seemed to have run although it had not
 - [history4-2-paused-gateway-stale-mapping](bugs/page-cache/history4-2-paused-gateway-stale-mapping.md): A paused gateway left a running host's mapping stale
 - [history4-3-mapped-store-regrows-file](bugs/page-cache/history4-3-mapped-store-regrows-file.md): An earlier mapped store regrew a file that another host had truncated
 - [history4-4-mapping-older-than-read](bugs/page-cache/history4-4-mapping-older-than-read.md): A mapping was older than the same thread's preceding read
@@ -496,7 +511,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: space
 
-- [clone-inode-count](bugs/space/clone-inode-count.md): clone-inode-count: a clone counts files that were removed just before it was made
+- [clone-inode-count](bugs/space/clone-inode-count.md): clone-inode-count: a clone counted files that were removed just before it was made
 - [core3-2-gc-purges-before-upgrade](bugs/space/core3-2-gc-purges-before-upgrade.md): core3-2: `gc` purges deleted snapshots before the upgrade
 - [core4-2-move-fills-target](bugs/space/core4-2-move-fills-target.md): A move filled the disks of its target
 - [core4-3-second-drain-fills-stores](bugs/space/core4-3-second-drain-fills-stores.md): A second drain filled the stores
@@ -514,7 +529,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [disk5-4-purge-of-snapshot-shared-with-copy](bugs/space/disk5-4-purge-of-snapshot-shared-with-copy.md): disk5-4: full stores purge a deleted snapshot whose data a copy shares
 - [disk5-5-smallest-meta-disk-stays-full](bugs/space/disk5-5-smallest-meta-disk-stays-full.md): disk5-5: the meta server with the least space stays full after deletions
 - [gate10-1-empty-reserve-on-ext4](bugs/space/gate10-1-empty-reserve-on-ext4.md): gate10-1: a store restored an empty reserve on ext4
-- [gate10-5-unprivileged-store-on-full-ext4](bugs/space/gate10-5-unprivileged-store-on-full-ext4.md): gate10-5: an unprivileged store cannot restart on ext4 that root has filled (open)
+- [gate10-5-unprivileged-store-on-full-ext4](bugs/space/gate10-5-unprivileged-store-on-full-ext4.md): gate10-5: an unprivileged store could not restart on ext4 that root had filled
 - [gate10-6-full-gateway-disk](bugs/space/gate10-6-full-gateway-disk.md): A gateway with a full disk forgot a commit at a crash
 - [kb10-silent-host-loses-writes](bugs/space/kb10-silent-host-loses-writes.md): A paused host lost buffered writes to the quota
 - [kb37-space-that-could-be-freed](bugs/space/kb37-space-that-could-be-freed.md): Writes failed while deleted snapshots or releases held garbage
