@@ -469,7 +469,7 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
   const auto wait_until_drained = [&]() -> Task<> {
     for (;; co_await cluster_.runtime().Sleep(500ms)) {
       start_count = start_counts_[name];
-      if (co_await IsDrained(name, /*checks_nodes=*/is_store)) co_return;
+      if (IsDrained(name, co_await GetClusterStatus(/*checks_nodes=*/is_store))) co_return;
     }
   };
   co_await wait_until_drained();
@@ -484,7 +484,13 @@ Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
       // A store that was down may have returned with objects. Then the status must show that too, unless the store has
       // started since the previous status and has already deleted them.
       if (removed.code != ErrorCode::kBusy || !is_store) break;
-      if (co_await IsDrained(name, /*checks_nodes=*/true) && start_counts_[name] == start_count) break;
+      const ClusterStatus status = co_await GetClusterStatus(/*checks_nodes=*/true);
+      if (IsDrained(name, status) && start_counts_[name] == start_count) {
+        // A store that the check cannot reach counts as down, but its heartbeats may still report objects.
+        const auto is_reached = [&](const NodeStatus& node) { return node.info.name == name && node.info.is_live; };
+        if (std::ranges::any_of(status.nodes, is_reached)) break;
+        if (IsDrained(name, co_await GetClusterStatus(/*checks_nodes=*/false))) break;
+      }
       co_await wait_until_drained();
     }
     co_await cluster_.runtime().Sleep(500ms);
@@ -498,13 +504,17 @@ void FaultInjector::StartNode(const std::string& name) {
   cluster_.StartNode(name);
 }
 
-Task<bool> FaultInjector::IsDrained(std::string name, bool checks_nodes) {
+Task<ClusterStatus> FaultInjector::GetClusterStatus(bool checks_nodes) {
   const GetClusterStatusRequest request{.checks_nodes = checks_nodes};
   Result<ClusterStatus> status = co_await cluster_.CallCatalog(request);
   while (!status.ok()) {
     co_await cluster_.runtime().Sleep(500ms);
     status = co_await cluster_.CallCatalog(request);
   }
+  co_return *std::move(status);
+}
+
+bool FaultInjector::IsDrained(const std::string& name, const ClusterStatus& status) const {
   const NodeInfo& node = cluster_.GetNode(name);
   const auto holds_placement_groups = [&](const NodeStatus& other) {
     return other.info.id == node.id && other.placement_group_count > 0;
@@ -513,8 +523,8 @@ Task<bool> FaultInjector::IsDrained(std::string name, bool checks_nodes) {
     return node.kind == NodeKind::kMeta &&
            (!group.status.leader || std::ranges::count(group.status.voters, node.id) > 0);
   };
-  co_return std::ranges::none_of(status->nodes, holds_placement_groups) &&
-      std::ranges::none_of(status->groups, may_need_node);
+  return std::ranges::none_of(status.nodes, holds_placement_groups) &&
+         std::ranges::none_of(status.groups, may_need_node);
 }
 
 }  // namespace rowan

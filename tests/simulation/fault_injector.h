@@ -52,7 +52,8 @@ class FaultInjector {
   Task<> RollBackMetaServer();
   Task<> DrainAndRemoveNode(std::string name);
   // Repeats a failed request.
-  Task<bool> IsDrained(std::string name, bool checks_nodes = false);
+  Task<ClusterStatus> GetClusterStatus(bool checks_nodes);
+  bool IsDrained(const std::string& name, const ClusterStatus& status) const;
   void StartNode(const std::string& name);
   // A node whose identity is corrupt refuses to start, and an operator then replaces its disk.
   void WipeNodesThatCannotStart();
