@@ -1,18 +1,22 @@
 #include "fuse/device/colocated_writer.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <system_error>
 
-#include "fuse/device/colocation.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/posix/event_loop.h"
 
 namespace rowan {
 namespace {
 
+// With fewer, the loop does not poll, and the scheduler would move it to the caller's core too.
+constexpr int kMinCoreCount = 8;
 // A reply to the caller adds 1 to its score.
 constexpr int64_t kStartScore = 96;
 constexpr int64_t kStopScore = 16;
@@ -30,21 +34,38 @@ constexpr Duration kIdleTimeout = 2ms;
 constexpr Duration kRetryInterval = 50ms;
 constexpr int64_t kRepliesPerCoreCheck = 4;
 
+bool SetPolicy(std::thread& thread, int policy) {
+  const sched_param parameters{};
+  return pthread_setschedparam(thread.native_handle(), policy, &parameters) == 0;
+}
+
 int64_t CountPreemptions() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   return usage.ru_nivcsw;
 }
 
+// It allocates no memory, because the allocator has locks.
 bool MoveToCoreOf(pid_t thread_id, const cpu_set_t& allowed_cores) {
-  const std::optional<int> core = FindLastCore(thread_id, allowed_cores);
-  return core && (*core == sched_getcpu() || PinThread(pthread_self(), *core));
+  constexpr int kFieldsFromNameToCore = 37;
+  std::array<char, 1024> bytes{};
+  fmt::format_to(bytes.data(), "/proc/{0}/task/{0}/stat", thread_id);
+  const FileDescriptor file(open(bytes.data(), O_RDONLY | O_CLOEXEC));
+  std::string_view text(bytes.data(), std::max<ssize_t>(read(file.get(), bytes.data(), bytes.size()), 0));
+  text.remove_prefix(text.rfind(')') + 1);
+  for (int count = 0; count < kFieldsFromNameToCore; ++count) text.remove_prefix(text.find(' ') + 1);
+  int core = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), core).ec != std::errc()) return false;
+  if (!CPU_ISSET(core, &allowed_cores)) return false;
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  return core == sched_getcpu() || sched_setaffinity(0, sizeof(cores), &cores) == 0;
 }
 
 }  // namespace
 
 ColocatedWriter::ColocatedWriter(PosixRuntime& runtime, int device, RequestSlots& slots)
-    : runtime_(runtime), device_(device), slots_(slots), is_enabled_(IsColocationPossible()) {}
+    : runtime_(runtime), device_(device), slots_(slots), is_enabled_(geteuid() == 0 && core_count_ >= kMinCoreCount) {}
 
 bool ColocatedWriter::TryWriteReply(RequestSlot& request, std::span<const iovec> parts) {
   const auto thread_id = static_cast<pid_t>(request.header.pid);
@@ -103,13 +124,14 @@ bool ColocatedWriter::TryStartPolling(TimePoint now) {
     } catch (const std::system_error&) {
       return false;
     }
-    if (!CanLeaveIdlePolicy(thread_)) {
+    // Leaving SCHED_IDLE needs CAP_SYS_NICE.
+    if (!SetPolicy(thread_, SCHED_IDLE) || !SetPolicy(thread_, SCHED_OTHER)) {
       Shutdown();
       return false;
     }
   }
   next_start_time_ = now;
-  SetSchedulingPolicy(thread_, SCHED_IDLE);
+  SetPolicy(thread_, SCHED_IDLE);
   mode_ = Mode::kPolling;
   mode_.notify_one();
   monitor_.Spawn(MonitorProgress());
@@ -117,7 +139,7 @@ bool ColocatedWriter::TryStartPolling(TimePoint now) {
 }
 
 void ColocatedWriter::StopPolling(Mode next_mode) {
-  SetSchedulingPolicy(thread_, SCHED_OTHER);
+  SetPolicy(thread_, SCHED_OTHER);
   mode_ = next_mode;
   mode_.notify_one();
 }

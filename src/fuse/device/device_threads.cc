@@ -9,7 +9,6 @@
 #include <system_error>
 
 #include "base/log.h"
-#include "fuse/device/colocation.h"
 #include "runtime/posix/event_loop.h"
 #include "runtime/posix/poll_policy.h"
 #include "runtime/process_status.h"
@@ -40,15 +39,11 @@ constexpr size_t kMaxCopiedReplyBytes = 32 * kKiB;
 constexpr size_t kModeAnswerCount = 512;
 constexpr Duration kThreadModeWindow = 50ms;
 constexpr Duration kLoopModeWindow = 250ms;
-// How long a request can wait because the colocated readers have just lost their cores.
-constexpr Duration kStandbyInterval = 100us;
 constexpr Duration kUnmountCheckInterval = 1s;
 
 bool IsDestroyingBlockMount(pid_t thread_id) {
   return ReadProcessFile(thread_id, "stack").find("fuse_kill_sb_blk") != std::string::npos;
 }
-
-int CountIdleCores() { return CountUsableCores() - CountRunnableThreads(); }
 
 }  // namespace
 
@@ -57,8 +52,7 @@ DeviceThreads::DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& sl
       device_(device),
       slots_(slots),
       handler_(handler),
-      wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
-      colocated_readers_({std::bind_front(&DeviceThreads::ReceiveOnCallerCore, this), CountIdleCores, EventLoop::Now}) {
+      wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   ROWAN_CHECK(wake_event_.is_valid());
 }
 
@@ -138,12 +132,10 @@ Task<> DeviceThreads::ReadOnLoop() {
 }
 
 Task<> DeviceThreads::ReadOnThreads() {
-  if (runtime_.is_polling_enabled() && IsColocationPossible()) colocated_readers_.Start();
   for (size_t answer_count = kModeAnswerCount; answer_count >= kModeAnswerCount;) {
     co_await runtime_.Sleep(kLoopModeWindow);
     answer_count = 0;
     for (Reader& reader : readers_) answer_count += reader.answer_count.exchange(0);
-    for (Reader& reader : colocated_reader_states_) answer_count += reader.answer_count.exchange(0);
   }
 }
 
@@ -178,7 +170,6 @@ void DeviceThreads::Stop() {
 }
 
 void DeviceThreads::JoinThreads() {
-  colocated_readers_.Stop();
   {
     const std::lock_guard lock(thread_mutex_);
     is_stopping_ = true;
@@ -235,10 +226,6 @@ void DeviceThreads::RunPermanentThread() {
   while (!is_stopping_) {
     const TimePoint start_time = EventLoop::Now();
     if (DoWork(reader, start_time)) continue;
-    if (colocated_readers_.IsReading(start_time)) {
-      std::this_thread::sleep_for(kStandbyInterval);
-      continue;
-    }
     if (!policy.Poll(start_time, [this](TimePoint) { return has_replies_ || WaitForDevice(0); })) SleepOnDevice();
     policy.RecordWait(start_time);
   }
@@ -281,8 +268,7 @@ void DeviceThreads::RunExtraThread(size_t index) {
 
 bool DeviceThreads::DoWork(Reader& reader, TimePoint start_time) {
   AdjustThreadCount(reader, start_time);
-  const bool should_read = min_thread_count_ > 0 && !colocated_readers_.IsReading(start_time);
-  if (!WriteQueuedReply() && !(should_read && ReceiveRequest(reader))) return false;
+  if (!WriteQueuedReply() && !(min_thread_count_ > 0 && ReceiveRequest(reader))) return false;
   // One long step may be a preemption, or a single caller's large request. More threads would help with neither.
   reader.busy_time += std::min(EventLoop::Now() - start_time, kLoadWindow / 4);
   return true;
@@ -291,7 +277,6 @@ bool DeviceThreads::DoWork(Reader& reader, TimePoint start_time) {
 bool DeviceThreads::ReceiveRequest(Reader& reader) {
   RequestSlot* const slot = ReadRequest(reader.receive_slot);
   if (slot == nullptr) return false;
-  reader.last_caller_id = static_cast<pid_t>(slot->header.pid);
   if (slot->header.opcode == FUSE_DESTROY) {
     const fuse_out_header reply{sizeof(reply), 0, slot->header.unique};
     std::ignore = write(device_, &reply, sizeof(reply));
@@ -301,7 +286,6 @@ bool DeviceThreads::ReceiveRequest(Reader& reader) {
   if (min_thread_count_ > 0 && handler_.TryAnswerConcurrently(*slot)) {
     slot->Clear();
     reader.answer_count.fetch_add(1, std::memory_order_relaxed);
-    colocated_readers_.RecordAnswer(reader.last_caller_id, EventLoop::Now());
     return true;
   }
   RequestSlot& request = slots_.MoveRequest(*slot);
@@ -311,11 +295,6 @@ bool DeviceThreads::ReceiveRequest(Reader& reader) {
   lock.unlock();
   if (needs_post) receiver_.remote().Post([](DeviceThreads& self) { self.DispatchRequests(); });
   return true;
-}
-
-pid_t DeviceThreads::ReceiveOnCallerCore(size_t reader_index) {
-  Reader& reader = colocated_reader_states_[reader_index];
-  return ReceiveRequest(reader) ? reader.last_caller_id : 0;
 }
 
 RequestSlot* DeviceThreads::ReadRequest(RequestSlot*& receive_slot) {

@@ -11,7 +11,7 @@
 //
 // The kernel wakes a sleeping reader under the lock of its queue, which costs two thirds of its throughput. So only one
 // reader ever sleeps on the device: the loop, or else a permanent thread. Extra threads start under load, poll, and
-// are parked when the load ends. While ColocatedReaders read, those threads only write.
+// are parked when the load ends.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -23,7 +23,6 @@
 #include <thread>
 
 #include "base/buffer.h"
-#include "fuse/device/colocated_readers.h"
 #include "fuse/device/colocated_writer.h"
 #include "fuse/device/request_slots.h"
 #include "runtime/cross_loop.h"
@@ -78,7 +77,6 @@ class DeviceThreads {
     TimePoint window_start_time;
     Duration busy_time{};
     std::atomic<size_t> answer_count = 0;  // Of TryAnswerConcurrently.
-    pid_t last_caller_id = 0;
     std::condition_variable activated;
     std::thread thread;
   };
@@ -101,7 +99,6 @@ class DeviceThreads {
   // Writes a reply or receives requests. Returns false if there was neither.
   bool DoWork(Reader& reader, TimePoint start_time);
   bool ReceiveRequest(Reader& reader);
-  pid_t ReceiveOnCallerCore(size_t reader_index);
   // Returns `receive_slot`, which it allocates at the first call, or null if there is no request.
   RequestSlot* ReadRequest(RequestSlot*& receive_slot);
   void DispatchRequests();
@@ -147,8 +144,6 @@ class DeviceThreads {
   std::atomic<size_t> required_count_ = 0;
   std::atomic<TimePoint> requirement_end_time_;
   ColocatedWriter colocated_writer_{runtime_, device_, slots_};
-  std::array<Reader, ColocatedReaders::kMaxReaderCount> colocated_reader_states_;
-  ColocatedReaders colocated_readers_;
   TaskGroup loop_reading_;
   CallReceiver<DeviceThreads> receiver_{runtime_, *this};
 };
