@@ -39,6 +39,9 @@ constexpr size_t kMaxCopiedReplyBytes = 32 * kKiB;
 constexpr size_t kModeAnswerCount = 512;
 constexpr Duration kThreadModeWindow = 50ms;
 constexpr Duration kLoopModeWindow = 250ms;
+// With cores for several threads, a short burst starts them. A cold start would otherwise end before they do.
+constexpr size_t kBurstAnswerCount = 32;
+constexpr Duration kBurstWindow = 8ms;
 constexpr Duration kUnmountCheckInterval = 1s;
 
 bool IsDestroyingBlockMount(pid_t thread_id) {
@@ -119,13 +122,14 @@ Task<> DeviceThreads::RunReaders() {
 
 Task<> DeviceThreads::ReadOnLoop() {
   const auto watcher = runtime_.Watch(device_);
+  const bool has_many_cores = std::cmp_greater_equal(CountUsableCores(), 2 * kCoresPerThread);
   loop_answer_count_ = 0;
   for (TimePoint start_time = EventLoop::Now(); !is_stopping_;) {
     const bool has_more_requests = ReadBatchOnLoop(kMaxLoopBatchCost);
-    if (loop_answer_count_ >= kModeAnswerCount) {
+    if (loop_answer_count_ >= (has_many_cores ? kBurstAnswerCount : kModeAnswerCount)) {
       loop_answer_count_ = 0;
       const TimePoint now = EventLoop::Now();
-      if (now - std::exchange(start_time, now) < kThreadModeWindow) co_return;
+      if (now - std::exchange(start_time, now) < (has_many_cores ? kBurstWindow : kThreadModeWindow)) co_return;
     }
     co_await (has_more_requests ? runtime_.Yield() : watcher->WaitUntilReadable());
   }
