@@ -24,7 +24,7 @@ The absent name is the one exact candidate, at 5% of the recommended wave. The l
 loop's replica, would have to maintain that table.
 
 The default wave is a closed loop, so its rate follows a task's whole latency: 160 ms of writes, 38 of small files, 28 of create and rename, and 15 of tiles. Pinned tasks need 13 ms for their small files.
-The other 25 are 260 lookups of `current`.
+The other 25 are [260 lookups of `current`](colocated-readers.md).
 
 ## The tail on many machines
 
