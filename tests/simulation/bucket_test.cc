@@ -86,9 +86,8 @@ class BucketTest : public BucketHolder, public ScenarioTest {
 
   std::string DescribeProblems() {
     std::string text;
-    for (const Problem& problem : Run(cluster_->CallCatalog(GetClusterStatusRequest{}))->findings) {
-      text += problem.description + "\n";
-    }
+    const ClusterStatus status = *Run(cluster_->CallCatalog(GetClusterStatusRequest{}));
+    for (const Problem& problem : status.findings) text += problem.description + "\n";
     return text;
   }
   bool WaitForProblem(std::string_view text) {
