@@ -95,3 +95,8 @@ for 10 s. None of 817,210 acknowledged writes was lost.
 The question for the same cluster: do [the pacing of packets](packet-pacing.md), [the leader's larger batches](leader-packets.md) and the fixed groups of gateways for release
 reads remove the growth of packets per operation, and does a backlog now move after an outage? One machine shows their counts for one gateway, under an artificial
 limit, but not whether 120 gateways that pace themselves stay stable and right during faults.
+
+## Pacing, on the same machines
+
+The second run was slower than the first in every load, on machines that lost more CPU time, so it does not show what the pacing of links does. The question for a twentieth of the farm,
+without its site: at the same load and on the same machines, alternately, is commit fc05ccf2 faster or slower than 6f942216?
