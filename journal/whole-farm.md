@@ -96,7 +96,50 @@ The question for the same cluster: do [the pacing of packets](packet-pacing.md),
 reads remove the growth of packets per operation, and does a backlog now move after an outage? One machine shows their counts for one gateway, under an artificial
 limit, but not whether 120 gateways that pace themselves stay stable and right during faults.
 
+## Commit fc05ccf2
+
+No run had a wrong answer or an error, and no acknowledged write was lost. [Scaling](../docs/scaling.md) has the figures. Nothing got faster.
+
+| | 6f942216 | fc05ccf2 |
+|---|---|---|
+| Default wave: tasks; per second | 12,370; 124 | 12,407; 122 |
+| Recommended wave | 15,500 on 94 machines; 289 | 14,901 on 99; 231 |
+| MB that stores and gateways receive per task: default; recommended | 11.6; 9.8 | 9.8; 8.2 |
+| A create, median, ms | 64; 69 | 138; 176, while the meta servers lost half of the time that they wanted |
+| The last host resolves the release, s | 2.1 | 3.7 |
+| Twentieth, tasks per second: default; recommended | 23.6; 22.9 | 10.7, with one machine that lost 60%; 23.8 on the other four |
+| Twentieth, closed loop | 129,000 | 88,000, with a store's machine that lost 61% |
+| Longest request: the leader's power loss; a power loss of all servers, s | 3.5; 34 | 4.6, and 42 [after its return](bugs/servers/overload-after-failover.md); 37 |
+
+The peak load took four attempts:
+
+| Leader | CPU time stolen from it | Read p50 at 10,000 per second, ms | Closed loop |
+|---|---|---|---|
+| The first meta server | 50% | 44 | 364,000; 370,000 with three times the depth |
+| Another, after `volume move` | 40% | 99 | 330,000 |
+| With `meta.max_batch_rate = 1000000`, which turns `CongestionPacer` off | About 50% | 82 | 299,000 |
+| A new machine | 17% | 19 | 478,000 |
+
+A meta server that had not been replaced lost no time while the other machines were stopped, so these VMs probably take it from one another.
+
+**My diagnosis of the first run was wrong.** I took the packets per operation for the limit, because they had grown the most. But the leader's loop was 78% busy at 49,000 writes per second then, 79% at
+43,000 with `batch_delay`, and 86% at 44,000 now, where a committed entry waited 150 ms to be applied and the stores' machines were a third idle. That is 16 to 20 µs per write, against 8 to 9 in
+`leader_benchmark` on a large machine. In the first run's profile, applying changes was half of that loop, and writing the log and checkpoints a fifth. The next change belongs there, or in dividing a volume's
+map among loops. Pacing left the gateways at 1.2 writes to sockets per operation.
+
 ## Pacing, on the same machines
 
 The second run was slower than the first in every load, on machines that lost more CPU time, so it does not show what the pacing of links does. The question for a twentieth of the farm,
-without its site: at the same load and on the same machines, alternately, is commit fc05ccf2 faster or slower than 6f942216?
+without its site: at the same load and on the same machines, alternately, is the new build faster or slower than 6f942216?
+
+Neither. The new build was commit fb564470, the meta servers and load machines had 4 cores, and each run took 7 s.
+
+| | 6f942216 | fb564470 |
+|---|---|---|
+| Closed loop, thousands of operations per second | 88 / 107 / 109 | 90 / 107 / 112 |
+| Its read p99, ms | 285 / 164 / 197 | 327 / 222 / 256 |
+| 60,000 per second: read p50, ms | 38 / 44 / 32 | 43 / 36 / 30 |
+| Read p99, ms | 84 / 138 / 86 | 103 / 80 / 124 |
+
+So the second run's losses are probably its machines'. Pacing stays, because it gains a quarter [where packets are the limit](packet-pacing.md), and costs no throughput here. Its p99 at saturation was
+15 to 35% higher in each round, in two of which its machines lost more CPU time.
