@@ -25,6 +25,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [clones](clones.md): Clones: a volume whose history begins in another
 - [cluster-simulation](cluster-simulation.md): Whole clusters in the simulator
 - [cold-hosts](cold-hosts.md): Cold hosts
+- [colocated-readers](colocated-readers.md): Lookups of `current` on the caller's core
 - [commit-pipeline](commit-pipeline.md): The commit pipeline
 - [create-queue](create-queue.md): Why a create waited in a busy cluster
 - [cuts](cuts.md): Cuts of a busy volume
@@ -496,6 +497,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator7-7-empty-gateway-as-witness](bugs/servers/operator7-7-empty-gateway-as-witness.md): operator7-7: a gateway with an empty disk ends a shard's wait
 - [operator9-5-moves-starve-each-other](bugs/servers/operator9-5-moves-starve-each-other.md): operator9-5: a move to a lost cell blocked the other moves of its shard
 - [operator9-6-frozen-volume-waits-for-other-moves](bugs/servers/operator9-6-frozen-volume-waits-for-other-moves.md): operator9-6: a volume stayed frozen while other moves waited for a lost cell
+- [overload-after-failover](bugs/servers/overload-after-failover.md): overload-after-failover: a backlog grows after leadership returns to a restarted meta server (open)
 - [overload-failures](bugs/servers/overload-failures.md): overload-failures: three tests fail on an overloaded machine (open)
 - [record-cache-rehash](bugs/servers/record-cache-rehash.md): Reads alone caused elections
 - [refusal-reason-lost](bugs/servers/refusal-reason-lost.md): The retry of a refused command got a wrong reason
