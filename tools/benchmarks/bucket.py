@@ -90,7 +90,7 @@ def main() -> None:
         time.sleep(QUIET_SECONDS)
         with measure_phase("archive", byte_count, proxy):
             cluster.run("volume", "set", "show", "--cold-class", "archive", "--cold-after", 0)
-            wait_until(lambda: cluster.run_json("volume", "show", "show")["class_bytes"]["default"] == 0,
+            wait_until(lambda: not cluster.run_json("volume", "show", "show")["class_bytes"]["default"],
                        "the volume is in the bucket", 3600)
         sizes = [size for key, size in server.list_objects(bucket).items() if not key.endswith("/owner")]
         print(f"{len(sizes)} objects of {sum(sizes) / len(sizes) / MIB:.1f} MiB on average")
