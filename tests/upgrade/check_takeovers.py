@@ -50,6 +50,11 @@ def wait_until_cache_is_verified(host):
     wait_until((host.state_directory / "verified-cache.backup").exists, "the mount has asked its site")
 
 
+def remove_verification_mark(host):
+    for state_path in host.state_directory.glob("verified-cache*"):
+        state_path.unlink()
+
+
 def test_read_only_mounts_are_taken_over_while_in_use(old_cluster, old_release):
     cluster = old_cluster
     for _ in iterate_upgrade_phases(cluster):
@@ -128,12 +133,14 @@ def test_disk_cache_is_kept_only_if_it_is_from_verified_maps(old_cluster, is_ver
     cache_paths = wait_until(lambda: list(host.state_directory.glob("cache/*/data")), "the disk cache has the file")
     wait_until_cache_is_verified(host)
     if not is_verified:
-        for state_path in host.state_directory.glob("verified-cache*"):
-            state_path.unlink()
+        remove_verification_mark(host)
         with pytest.raises(CommandError, match="has not verified its caches; unmount it first"):
             take_over(host)
         assert path.read_bytes() == CONTENT
     host.stop()
+    if not is_verified:
+        # The earlier version may have discarded its cache meanwhile, after which it writes the mark again.
+        remove_verification_mark(host)
     take_over(host)
     assert all(cache_path.exists() == is_verified for cache_path in cache_paths)
     assert path.read_bytes() == CONTENT
