@@ -69,7 +69,7 @@ fault: a long gap alone excuses nothing. No safeguard was removed from the progr
 
 ## Finds
 
-All five are fixed, and each script was repeated afterwards.
+The first five are fixed, and each script was repeated afterwards.
 
 | Find | By | Now |
 |---|---|---|
@@ -78,6 +78,7 @@ All five are fixed, and each script was repeated afterwards.
 | `storage-class set --s3` followed a copy of a bucket that lacked the newest objects, and `status` said healthy | Script | Refused while the old bucket answers |
 | One flipped byte in a bucket stopped the whole volume's mirror and `export --keep-going`. A missing object took over 8,000 requests. | Script | Counts as lost data, since `23c66ff8`. After the bucket is repaired, the mirror and all reads recover. |
 | `rowan-failover` did not serve a volume that requires transactions, and called a `--write-back` mount no Rowan mount | Script | It serves once the lock file exists, and names the option |
+| A mount whose server and supervisor had been killed gave ESTALE for the handle of an existing file | History | [Open](bugs/mounts/dead-mount-handle.md) |
 
 Not changed: `volume recall` of a symlink to a directory recalls nothing, and says that all its data is in the default class. `status` can go on naming a bucket's
 missing object for over 20 s after it is back.
@@ -99,6 +100,7 @@ nearly empty stores. Minutes are those with faults, and calls do not include `be
 | `23c66ff8` | Full | 9 | 296,316 | 240 | **19** opens of removed files, and the short read below |
 | `2bcd0d20` | Small; the path grant and slow links | 3 | 75,207 | 84 | **16** opens of removed files |
 | `59cef0e1` | Small, with both cold classes | 7 | 382,915 | 222 | Passed, after the checker's correction below |
+| `fb564470` | Small, with both cold classes; the clients stopped after half of the time | 15 | 214,212 | 445 | **1** false ESTALE of a killed mount |
 
 The model ran for 16 minutes in all, on `7f5f480d`, `91f65017`, `41925755` and `59cef0e1`. It compared 6,128 files and found no difference.
 

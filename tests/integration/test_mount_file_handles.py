@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import shutil
+import signal
 import sys
 
 import pytest
@@ -167,6 +168,18 @@ def test_outage_does_not_make_a_handle_stale(create_cluster, fuse):
     cluster.kill_nodes("gateway-0")
     assert LIBC.open_by_handle_at(root_descriptor, handle, os.O_RDONLY) < 0 and ctypes.get_errno() == errno.ENOMEM
     os.close(root_descriptor)
+
+
+@pytest.mark.xfail(reason="dead-mount-handle: the kernel turns ENOTCONN into ESTALE", raises=AssertionError)
+def test_killed_mount_does_not_make_a_handle_stale(shots_cluster):
+    writer, exporter = shots_cluster.mount("shots").path, shots_cluster.mount("shots")
+    (writer / "frame").touch()
+    handle = get_handle(writer / "frame")
+    root_descriptor = os.open(exporter.path, os.O_RDONLY)
+    exporter.stop(signal.SIGKILL)
+    result, error_number = LIBC.open_by_handle_at(root_descriptor, handle, os.O_RDONLY), ctypes.get_errno()
+    os.close(root_descriptor)
+    assert result < 0 and error_number != errno.ESTALE
 
 
 @pytest.mark.parametrize("is_release", [True, pytest.param(False, marks=pytest.mark.xfail(
