@@ -9,6 +9,10 @@ snapshot, mostly point reads of records. The first guess, a scan over the tombst
 By its source, the benchmark has that many by accident: it takes its sessions in turn, so a file's close comes from another session than its creation, whose mark stays.
 Its other figures therefore include those marks. A farm has that many only after as many failed writers.
 
+**It may also stall the shard.** In one run at 570e96e7 on an idle machine that continued after the timeout, the leader's loop used 15.1 s of CPU time during the command's 15 s,
+and the next phase failed with `generation 2199023255553 of node 1000 is fenced`. Why is not established. Two loops over all the listed files do not yield:
+the first of `RecallManager::RecallFiles`, and the last check of `RecallWriteLeases`.
+
 **Fix.** None yet. Listing only the keys would save the paths, but the recall still reads each inode twice. It needs an index of the leased files. 0.4 lists them too.
 
 **Test.** None: no counter has these reads.
