@@ -101,6 +101,15 @@ nearly empty stores. Minutes are those with faults, and calls do not include `be
 | `2bcd0d20` | Small; the path grant and slow links | 3 | 75,207 | 84 | **16** opens of removed files |
 | `59cef0e1` | Small, with both cold classes | 7 | 382,915 | 222 | Passed, after the checker's correction below |
 | `fb564470` | Small, with both cold classes; the clients stopped after half of the time | 15 | 214,212 | 445 | **1** false ESTALE of a killed mount |
+| `fb564470` | Full | 30 | 1,016,316 | 859 | No lost data and no wrong answer. **2** errors that the checker did not expect; see below. |
+
+In the last run, the stores were 64 to 73% full. It had 61,883 register writes, 1,843 committed transactions, 652 publishes and rollbacks, 5,049 lock calls and 16 empty or
+old disks. 8.1 GB were archived and 1.1 GB recalled, and query loops gave 1.8 million answers.
+
+- Both errors were EIO on one mount, after all gateways had been down for 18 s. Its log shows that its session of 15 s had expired, which is a documented cause that the checker lacks.
+- `bench load` had no wrong answer, but 182 errors, and so exited with 1. 88 followed that outage. 94 came while one meta disk was full and another meta server paused.
+- For the first 9 minutes, one repair suspended the faults of stores and meta servers and the partitions between servers. `fsck --quick` took 131 s on the overloaded
+  machine, and the test's timeout was 90 s. That timeout was lifted during the run.
 
 The model ran for 16 minutes in all, on `7f5f480d`, `91f65017`, `41925755` and `59cef0e1`. It compared 6,128 files and found no difference.
 
