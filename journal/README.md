@@ -55,6 +55,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [host-wake-ups](host-wake-ups.md): What wakes a slow host
 - [identity](identity.md): Who is at the other end of a connection
 - [idle-and-attach-costs](idle-and-attach-costs.md): Three regressions against 0.2: an idle catalog, the first open and a short cold read
+- [independent-history](independent-history.md): An independent history of 0.5
 - [inferences](inferences.md): What a mount may infer (I19)
 - [job-traces](job-traces.md): Replaying what a job has read
 - [kernel-cache](kernel-cache.md): The kernel's cache of a live mount
@@ -296,6 +297,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [connector-13-sigterm-hangs-mount](bugs/mounts/connector-13-sigterm-hangs-mount.md): SIGTERM could hang a mount and its users
 - [connector-7-preallocation](bugs/mounts/connector-7-preallocation.md): rsync --preallocate --sparse added a byte
 - [copy3-6-fsck-misses-lost-data](bugs/mounts/copy3-6-fsck-misses-lost-data.md): copy3-6: `fsck` passes a mirror whose files lack data
+- [dead-mount-handle](bugs/mounts/dead-mount-handle.md): dead-mount-handle: a mount that has ended calls a valid handle stale (open)
 - [execve-1-inspection-blocks-on-old-kernels](bugs/mounts/execve-1-inspection-blocks-on-old-kernels.md): An inspection waits for an execve before Linux 5.8
 - [fence5-3-descriptor-of-reused-name](bugs/mounts/fence5-3-descriptor-of-reused-name.md): `cp` wrote into the old volume of a reused name
 - [handle-after-restore](bugs/mounts/handle-after-restore.md): handle-after-restore: a file handle can open a newer file in a restored cluster (open)
@@ -505,6 +507,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [review-5-unreadable-page](bugs/servers/review-5-unreadable-page.md): review-5: an unreadable sector is never repaired
 - [review-6-stalled-log](bugs/servers/review-6-stalled-log.md): review-6: a stalled state disk hangs a mount at its next log line
 - [review-7-failed-flush](bugs/servers/review-7-failed-flush.md): review-7: a store stays down after its flushes work again
+- [snapshot-many-open-files](bugs/servers/snapshot-many-open-files.md): snapshot-many-open-files: a snapshot times out beside 2 million open files (open)
 - [stop-1-silent-meta-server](bugs/servers/stop-1-silent-meta-server.md): A meta server went silent, without a line in its log
 - [store-3-fsck-during-move](bugs/servers/store-3-fsck-during-move.md): `fsck` missed lost objects during a move
 - [stress-10-deep-key](bugs/servers/stress-10-deep-key.md): stress-10: a deeply dotted key crashes a command
