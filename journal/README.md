@@ -9,6 +9,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [32-bit-programs](32-bit-programs.md): 32-bit programs
 - [admission](admission.md): Admission that follows the queueing delay
 - [audit-trail](audit-trail.md): The audit trail
+- [audit](audit.md): The audit of 0.5
 - [background-steps](background-steps.md): Background work in small steps
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): The benchmarks and their parameters

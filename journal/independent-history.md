@@ -128,3 +128,5 @@ The model ran for 16 minutes in all, on `7f5f480d`, `91f65017`, `41925755` and `
 The first rule for failed writes gave them the end of their client's next call. A forged write that applied just after that call's own write passed it, so
 the order of the two is now checked directly. Until `2bcd0d20`, the confined host tried handles of another mount's source, which fail anyway; it now puts outside inode numbers into
 its own. The first runs lost few disks, because `fsck` never found the stores complete among other faults.
+
+During about the first half of the final run, [fsx](audit.md#finds) dropped the machine's caches every few seconds, which could have hidden a stale kernel cache in that half.
