@@ -110,16 +110,18 @@ def test_store_rebuilds_an_index_whose_damage_a_compaction_finds(small_cluster):
         list(executor.map(lambda name: (mount / name).write_bytes(contents[name]), contents))
     cluster.run("gc")
     index_directory = cluster.get_node_directory("store-0") / "data/objects/index"
+    flushed_tables = list(index_directory.glob("*.sst"))
 
-    def flush_unless_tables_are_few():
-        if len(list(index_directory.glob("*.sst"))) < 10:
+    def flush_unless_compacted():
+        if not any(table.exists() for table in flushed_tables):
             return True
         (mount / "filler").write_bytes(b"x")
         cluster.run("gc")
         return False
 
-    # Slow writes leave a dozen tables, and a compaction that has read its inputs would then discard the damage.
-    wait_until(flush_unless_tables_are_few, "no compaction is in progress or about to start", TIMEOUT)
+    # One table then has all records, however fast they were written. In a small table, the damage below can be in a
+    # block that a scan has cached, so that no compaction reads it.
+    wait_until(flush_unless_compacted, "a compaction has merged the flushed tables", TIMEOUT)
     # The lists of records are near the end of the table, and no lookup reads them.
     table = max(index_directory.glob("*.sst"), key=os.path.getsize)
     with table.open("r+b", buffering=0) as file:
