@@ -7,8 +7,8 @@ SANITIZERS_tsan := thread
 JOBS ?= $(shell tools/count_jobs.sh)
 # Debian's interpreter, which sees the packages that apt installs.
 PYTHON := /usr/bin/python3
-# The commit of version 0.4.0.
-PREVIOUS_RELEASE ?= 5c63f3e9
+# The commit of version 0.5.0.
+PREVIOUS_RELEASE ?= 0c234703
 PREVIOUS_DIRECTORY := build/$(PREVIOUS_RELEASE)
 
 export CCACHE_BASEDIR := $(CURDIR)

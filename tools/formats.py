@@ -25,7 +25,7 @@ FORMAT_DIRECTORY = REPOSITORY / "specs/formats"
 LOG_ENTRY_TYPES = {"CatalogEntry": "src/catalog/state/released_layout.h",
                    "ShardCommand": "src/meta/shard/released_layout.h"}
 # The feature versions that have a layout there.
-LAYOUT_VERSIONS = (4,)
+LAYOUT_VERSIONS = (4, 5)
 # Messages are read by DecodeMessage. Every other function of these names reads from a disk or from retained memory.
 STORED_TYPE_PATTERN = re.compile(r"\b(?:Decode(?!Message|Response)\w*|Load\w*)<([\w:<>]+)>\(")
 IDENTIFIER_PATTERN = re.compile(r"[\w:]+")

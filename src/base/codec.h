@@ -46,8 +46,8 @@ enum class UnknownFields : uint8_t {
 
 // Whether the encoding of an error has its ErrorCause. A decoder accepts both forms: see legacy_errors.h.
 enum class ErrorCauses : uint8_t {
-  kOmit,     // For log entries, stored records, and peers of release 0.4.
-  kInclude,  // For responses to other peers.
+  kOmit,     // For log entries and stored records.
+  kInclude,  // For responses.
 };
 
 inline constexpr size_t kMaxVarintBytes = 10;

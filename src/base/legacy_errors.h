@@ -1,5 +1,5 @@
-// Release 0.4 has no ErrorCause, and recognizes six errors by these phrases in their messages. So do the log entries
-// and stored records of every version, which keep an error's code and message only.
+// Log entries and stored records keep only an error's code and message, so the decoder recognizes six causes by these
+// phrases in their messages.
 //
 // A message with one of these causes therefore contains its phrase. Only the decoder reads a phrase, and only if the
 // encoding has no cause.

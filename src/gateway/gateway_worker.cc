@@ -282,7 +282,7 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
     ROWAN_CO_RETURN_IF_ERROR(
         ConfirmRefusal(context_.cluster, CheckFeatureVersion(feature_version, kFeatureVersion5, "a directory quota")));
   }
-  mutation.is_from_old_host = peer.uses_wire_version_4 && feature_version >= kFeatureVersion5;
+  mutation.is_from_old_host = false;
   if (request.uploaded_range) {
     context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/legacy_errors.h"
 #include "base/log.h"
 #include "runtime/synchronization.h"
 
@@ -47,11 +46,11 @@ bool SampleForPacketLoss(const Connection& connection, SegmentCounts& sampled_co
          kMinIrregularShare * segment_count;
 }
 
-Result<Buffer> ConvertToResult(Frame response, uint16_t wire_version) {
+Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
   if (response.header.error == ErrorCode::kNotLeader) return MakeRedirectError(std::string(response.body.view()));
   const std::string_view body = response.body.view();
-  if (wire_version == 4 || body.empty()) return MakeLegacyError(response.header.error, std::string(body));
+  if (body.empty()) return MakeError(response.header.error);
   return MakeError(response.header.error, static_cast<ErrorCause>(body.front()), "{}", body.substr(1));
 }
 
@@ -416,7 +415,7 @@ Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
           const Duration sample = runtime_.Now() - call->second->start_time_;
           if (round_trip_time_ == Duration::zero() || sample < round_trip_time_) round_trip_time_ = sample;
         }
-        CompleteCall(*call->second, ConvertToResult(std::move(frame), link.wire_version()));
+        CompleteCall(*call->second, ConvertToResult(std::move(frame)));
       }
       return {};
     case FrameType::kReconnect:

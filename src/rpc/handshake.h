@@ -15,12 +15,12 @@ namespace rowan {
 static_assert(std::endian::native == std::endian::little);
 
 // All have the same frames. They tell each end which release the other runs.
-inline constexpr uint16_t kMinWireVersion = 4;  // Rowan 0.4.
-inline constexpr uint16_t kWireVersion = 5;
+inline constexpr uint16_t kMinWireVersion = 5;  // Rowan 0.5.
+inline constexpr uint16_t kWireVersion = 6;
 
 // The highest feature version that a peer of `wire_version` supports. A release raises both numbers.
 constexpr FeatureVersion GetMaxFeatureVersion(uint16_t wire_version) { return FeatureVersion(wire_version); }
-static_assert(GetMaxFeatureVersion(kMinWireVersion) == kMinFeatureVersion);
+static_assert(GetMaxFeatureVersion(kMinWireVersion) >= kMinFeatureVersion);
 static_assert(GetMaxFeatureVersion(kWireVersion) == kLatestFeatureVersion);
 
 struct Preamble {

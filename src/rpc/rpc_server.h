@@ -144,7 +144,7 @@ class RpcServer {
   Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) const {
     const auto encode = [&](const Result<typename Request::Response>& response) -> Result<BufferList> {
       ROWAN_RETURN_IF_ERROR(response);
-      return EncodeToBuffers(*response, peer.uses_wire_version_4 ? ErrorCauses::kOmit : ErrorCauses::kInclude);
+      return EncodeToBuffers(*response, ErrorCauses::kInclude);
     };
     auto call = StartHandler<Request>(handler, peer, encoded);
     ROWAN_CO_RETURN_IF_ERROR(call);

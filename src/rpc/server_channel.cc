@@ -27,26 +27,26 @@ Status CountExpiredRequest(Metrics& metrics) {
   return MakeError(ErrorCode::kOverloaded, "the request's deadline passed before the server could start it");
 }
 
-Buffer EncodeErrorBody(const Status& error, const PeerIdentity& peer) {
+Buffer EncodeErrorBody(const Status& error) {
   if (error.code == ErrorCode::kNotLeader) return error.leader_address ? Buffer::Copy(*error.leader_address) : Buffer();
-  return Buffer::Copy(peer.uses_wire_version_4 ? error.message : static_cast<char>(error.cause) + error.message);
+  return Buffer::Copy(static_cast<char>(error.cause) + error.message);
 }
 
 PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
   PeerIdentity identity = negotiated.connection->peer();
-  identity.uses_wire_version_4 = negotiated.wire_version == 4;
+  identity.uses_wire_version_5 = negotiated.wire_version == 5;
   const auto& host_name = negotiated.hello.host_name;
   identity.host_name.assign(host_name.begin(), std::ranges::find(host_name, '\0'));
   return identity;
 }
 
 bool SupportsFeatureVersion(const PeerIdentity& peer, FeatureVersion version) {
-  return !peer.uses_wire_version_4 || version <= kFeatureVersion4;
+  return !peer.uses_wire_version_5 || version <= kFeatureVersion5;
 }
 
 void CountChannel(Metrics& metrics, const PeerIdentity& peer, int64_t change) {
   metrics.GetValue("rpc_server_connections") += change;
-  if (peer.uses_wire_version_4) metrics.GetValue("rpc_server_outdated_connections") += change;
+  if (peer.uses_wire_version_5) metrics.GetValue("rpc_server_outdated_connections") += change;
 }
 
 }  // namespace
@@ -405,7 +405,7 @@ void ServerChannel::SendResponse(const FrameHeader& request, const Result<Buffer
   header.call_id = request.call_id;
   if (!result.ok()) {
     header.error = result.code();
-    link_->Send(header, EncodeErrorBody(result.status(), peer()));
+    link_->Send(header, EncodeErrorBody(result.status()));
   } else if (result->size() > kMaxMessageBytes) {
     return SendResponse(request, CheckMessageSize(result->size()));
   } else if (unsent_bytes_ > context_.options.request_budget_bytes) {

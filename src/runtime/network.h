@@ -29,8 +29,9 @@ struct PeerIdentity {
   static constexpr size_t kBaseFieldCount = 5;
   bool unused_flag_2 = false;
   std::optional<Duration> unused_duration;
-  // Set by the RpcServer for a caller of Rowan 0.4, which knows no later alternative or enumerator.
-  bool uses_wire_version_4 = false;
+  bool unused_flag_3 = false;
+  // Set by the RpcServer for a caller of Rowan 0.5, which knows no later alternative or enumerator.
+  bool uses_wire_version_5 = false;
 };
 
 // The sending side of a connection, as its transport sees it.

@@ -48,7 +48,7 @@ def test_log_entries_and_client_state_of_format_version_1_keep_their_meaning(cre
         # The lock is free at once only if the mount has found its predecessor's session in the state directory.
         with (mount / "open").open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 4, "feature_version": 5}
+        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 4, "feature_version": 6}
         assert "open" in cluster.run("volume", "unfinished", "assets").stdout
         for directory in (mount, releases / "current/assets"):
             assert (directory / "only-in-the-log").read_bytes() == expected
@@ -116,7 +116,7 @@ def test_cluster_of_a_later_format_version_opens_and_upgrades(create_cluster, fu
             with (mounts["frames"] / "saved").open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         check_all_content()
-        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 4, "feature_version": 5}
+        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 4, "feature_version": 6}
         check_all_content()
 
         with expect_errno(errno.EDQUOT):

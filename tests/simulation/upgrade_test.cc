@@ -54,13 +54,13 @@ TEST_P(UpgradeTest, RollingUpgradeAndDowngradeGiveNoError) {
   RestartInRandomOrder(kWireVersion);
 
   RestartNode("store-1", kMinWireVersion);
-  EXPECT_THAT(Upgrade().message, HasSubstr("too old for feature version 5: store-1;"));
+  EXPECT_THAT(Upgrade().message, HasSubstr("too old for feature version 6: store-1;"));
   RestartNode("store-1", kWireVersion);
   EXPECT_EQ(GetDirectoryFormat("meta-0"), kMinWireVersion);
   EXPECT_THAT(Upgrade(), IsOk());
   EXPECT_THAT(Upgrade(), IsOk());
   cluster_.RunFor(5s);
-  for (const std::string& name : cluster_.ListNodes()) EXPECT_EQ(GetDirectoryFormat(name), 5) << name;
+  for (const std::string& name : cluster_.ListNodes()) EXPECT_EQ(GetDirectoryFormat(name), 6) << name;
   load.Finish();
 }
 

@@ -8,7 +8,7 @@ import os
 from workload import TIMEOUT, generate_data
 
 NEW_RELEASE = ()
-OLD_FEATURE_VERSION, NEW_FEATURE_VERSION = 4, 5
+OLD_FEATURE_VERSION, NEW_FEATURE_VERSION = 5, 6
 SMALL_CLUSTER = ("--stores", 3, "--gateways", 1, "--sites", 1)
 
 

@@ -89,7 +89,8 @@ Task<Result<Outcome>> CatalogReplica::Propose(CatalogCommand command, std::strin
       state().topology.feature_version, topology_command ? topology_command->change.feature_version : FeatureVersion());
   const CatalogEntry entry{std::move(command), std::move(caller_name), time.value_or(runtime().GetWallTime()),
                            runtime().GetRandom()};
-  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer encoded, EncodeLogEntry<ReleasedCatalogLayout4>(entry, feature_version));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer encoded,
+                            (EncodeLogEntry<ReleasedCatalogLayout4, ReleasedCatalogLayout5>(entry, feature_version)));
   Task<Result<std::any>> proposal =
       key ? leases->RunChange([key] { return std::vector{key}; }, ProposeInTerm(serving_term_, encoded))
           : group_->Propose(encoded);

@@ -12,9 +12,7 @@ namespace {
 Status RunUpgrade(const GlobalOptions& options, const NoArguments& /*arguments*/) {
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::OpenAnyVersion(options));
   const FeatureVersion previous_version = admin->topology().feature_version;
-  // Below the minimum, the catalog still runs the previous release, whose own upgrade comes first.
-  const FeatureVersion version =
-      previous_version < kMinFeatureVersion ? kMinFeatureVersion : std::max(previous_version, kLatestFeatureVersion);
+  const FeatureVersion version = std::max(previous_version, kLatestFeatureVersion);
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(UpgradeClusterRequest{version}));
   PrintResult(
       options, {{"previous_feature_version", previous_version.value()}, {"feature_version", version.value()}},

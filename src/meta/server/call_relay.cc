@@ -41,8 +41,8 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
 Task<Result<BufferList>> CallRelay::HandleRelayed(const PeerIdentity& peer, RelayedRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckIsCellMember(peer));
   PeerIdentity caller = std::move(request.caller);
-  // A relay of Rowan 0.4 does not know the field.
-  caller.uses_wire_version_4 |= peer.uses_wire_version_4;
+  // A relay of Rowan 0.5 does not know the field.
+  caller.uses_wire_version_5 |= peer.uses_wire_version_5;
   co_return co_await context_.rpc_server.DispatchAs(caller, request.method_id, std::move(request.request));
 }
 

@@ -181,7 +181,7 @@ Task<Result<WallTime>> Shard::GetExpiryTime() {
 Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation, std::optional<WallTime> time) {
   const FeatureVersion feature_version = std::max(context_.cluster.topology().feature_version, kMinFeatureVersion);
   const Term term = group_.GetLeaderTerm();
-  Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout4>(
+  Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout4, ReleasedShardLayout5>(
       ShardCommand{time ? *time : context_.runtime.GetWallTime(), std::move(operation), feature_version, term},
       feature_version);
   // The caller may have learned of an upgrade before this node has.

@@ -563,8 +563,8 @@ struct Mutation {
   std::optional<bool> watch_includes_content;
   // Set by the gateway for a path grant: the operation uses nothing outside this directory. Feature version 5.
   InodeId tree_root;
-  // Set by the gateway for a host of release 0.4, which knows neither directory quotas nor kCrossDevice. Feature
-  // version 5.
+  // Only a gateway of release 0.5 sets it, for a host that knows neither directory quotas nor kCrossDevice. Its log
+  // entries keep that meaning.
   bool is_from_old_host = false;
   // Adds the lookup of this name in a CreateInode's directory to the requested leases. Feature version 5.
   std::string expected_rename_target;

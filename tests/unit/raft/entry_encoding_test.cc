@@ -25,7 +25,7 @@ using Layout = TypeList<Released<Command, 2>, Released<ExtendedCommand, 2>, Rele
 
 ErrorCode EncodeNested(const Command& command, FeatureVersion feature_version) {
   const std::map<uint32_t, std::vector<std::optional<Command>>> entry{{1, {std::nullopt, command}}};
-  return EncodeLogEntry<Layout>(entry, feature_version).code();
+  return EncodeLogEntry<Layout, Layout>(entry, feature_version).code();
 }
 
 TEST(EntryEncodingTest, AcceptsTheReleasedLayoutBeforeTheUpgrade) {
@@ -37,7 +37,8 @@ TEST(EntryEncodingTest, RefusesANewFieldAlternativeOrEnumeratorUntilTheUpgrade) 
   for (const Command& command :
        std::vector<Command>{ExtendedCommand{7, Priority::kLow, Priority::kLow}, UnlistedCommand{7, true}, Empty(),
                             ExtendedCommand{7, Priority::kUnreleased}}) {
-    EXPECT_EQ(EncodeNested(command, kMinFeatureVersion), ErrorCode::kNotSupported);
+    EXPECT_EQ(EncodeNested(command, kFeatureVersion4), ErrorCode::kNotSupported);
+    EXPECT_EQ(EncodeNested(command, kFeatureVersion5), ErrorCode::kNotSupported);
     EXPECT_EQ(EncodeNested(command, kLatestFeatureVersion), ErrorCode::kOk);
   }
 }

@@ -1,4 +1,4 @@
-// The cause of an error reaches the caller, also between releases, and no text sets one between current peers.
+// The cause of an error reaches the caller, and no text sets one between peers.
 #include "base/legacy_errors.h"
 #include "unit/rpc/rpc_fixture.h"
 
@@ -41,9 +41,7 @@ TEST_F(ErrorCauseTest, CauseIsIndependentOfTheMessage) {
   }
 }
 
-TEST_F(ErrorCauseTest, LinkOfWireVersion4CarriesTheCauseAsAPhrase) {
-  StartServer();
-  RpcClient old_client(simulator_.runtime(), {.max_wire_version = 4});
+TEST(StoredErrorTest, CarriesTheCauseAsAPhrase) {
   for (const Status& error :
        {MakeError(ErrorCode::kNotFound, ErrorCause::kDataLost, "{} 7", kLostCopiesMessage),
         MakeError(ErrorCode::kUnavailable, ErrorCause::kDataLost, "{} 7 intact", kLostFragmentsMessage),
@@ -52,7 +50,7 @@ TEST_F(ErrorCauseTest, LinkOfWireVersion4CarriesTheCauseAsAPhrase) {
         MakeError(ErrorCode::kUnavailable, ErrorCause::kFreeingSpace, "{}", kFreeingSpaceMessage),
         MakeError(ErrorCode::kRecallNeeded, ErrorCause::kRetainedQuota, "{}", kRetainedQuotaMessage),
         MakeError(ErrorCode::kNoSpace, ErrorCause::kMoveCancelled, "{}", kMoveCancelledMessage)}) {
-    EXPECT_THAT(TransmitError(old_client, error), testing::Each(error));
+    EXPECT_EQ(Decode<std::vector<Status>>(EncodeToString(std::vector{error}))->front(), error);
   }
 }
 

@@ -43,30 +43,30 @@ std::shared_ptr<PeerDirectory> MakePeerDirectory(FeatureVersion feature_version)
 TEST_F(RpcTest, RefusesAServerOfThePreviousReleaseAfterTheUpgrade) {
   server_options_.max_wire_version = kMinWireVersion;
   StartServer();
-  client_.SetPeerDirectory(MakePeerDirectory(kFeatureVersion4));
-  EXPECT_TRUE(Call().ok());
   client_.SetPeerDirectory(MakePeerDirectory(kFeatureVersion5));
-  EXPECT_THAT(Call().status().message, HasSubstr("too old for feature version 5"));
+  EXPECT_TRUE(Call().ok());
+  client_.SetPeerDirectory(MakePeerDirectory(kLatestFeatureVersion));
+  EXPECT_THAT(Call().status().message, HasSubstr("too old for feature version 6"));
 }
 
 TEST_F(RpcTest, ServesOnlyHostsOfThePreviousReleaseAfterTheUpgrade) {
   StartServer();
   RpcClient old_client(simulator_.runtime(), {.max_wire_version = kMinWireVersion});
   const auto call = [&](const auto& request) { return simulator_.Run(old_client.Call(kServerAddress, request, 1s)); };
-  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion4));
+  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion5));
   EXPECT_TRUE(call(PrivilegedRequest<Role::kServer>{}).ok());
 
-  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion5));
+  server_->SetPeerDirectory(MakePeerDirectory(kLatestFeatureVersion));
   EXPECT_EQ(call(PrivilegedRequest<Role::kServer>{}).code(), ErrorCode::kNotSupported);
   EXPECT_TRUE(call(EchoRequest{}).ok());
   RpcClient new_client(simulator_.runtime());
   EXPECT_TRUE(simulator_.Run(new_client.Call(kServerAddress, PrivilegedRequest<Role::kServer>{}, 1s)).ok());
 }
 
-TEST_F(RpcTest, RefusesAClientOfWireVersion3) {
+TEST_F(RpcTest, RefusesAClientOfWireVersion4) {
   StartServer();
-  EXPECT_THAT(simulator_.Run(OpenConnection(simulator_.runtime().network(), kServerAddress, {}, 3)).status().message,
-              HasSubstr("peer needs wire version 4"));
+  EXPECT_THAT(simulator_.Run(OpenConnection(simulator_.runtime().network(), kServerAddress, {}, 4)).status().message,
+              HasSubstr("peer needs wire version 5"));
 }
 
 TEST_F(RpcTest, OffersItsOwnVersionToALaterClient) {
