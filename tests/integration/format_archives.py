@@ -154,6 +154,23 @@ def populate_format_4(cluster):
     cluster.run("volume", "restore", "restored")
 
 
+def populate_format_5(cluster):
+    """Adds a transaction, a partial release, a directory quota, a tree copy, a clone and a candidate."""
+    cluster.run("volume", "create", "library")
+    mount = cluster.mount("library").path
+    for name in ("chair", "table"):
+        (mount / name).mkdir()
+        (mount / name / "texture").write_bytes(b"old")
+    cluster.run("release", "publish", "library")
+    for name in ("chair", "table"):
+        cluster.run("transaction", "run", mount / name, "--", "cp", cluster.root / "texture", mount / name)
+    cluster.run("release", "publish", "library", "--only", "library:chair")
+    cluster.run("tree", "copy", mount / "chair", mount / "stool")
+    cluster.run("tree", "quota", "library:stool", "64K")
+    cluster.run("volume", "clone", "library", "variant")
+    cluster.run("release", "publish", "library", "--candidate")
+
+
 def write_format(version, is_crashed):
     """For version 2 and later. Each has the content of the earlier ones."""
     cluster, other_cluster = Cluster(), Cluster()
@@ -161,7 +178,7 @@ def write_format(version, is_crashed):
         cluster.start("--stores", 5, "--gateways", 1, "--sites", 1, "--set", "cache_size=32M")
         other_cluster.start("--stores", 3, "--gateways", 1, "--sites", 1, "--set", "cache_size=32M")
         mount = populate_format_2(cluster, other_cluster)
-        for populate in (populate_format_3, populate_format_4)[:version - 2]:
+        for populate in (populate_format_3, populate_format_4, populate_format_5)[:version - 2]:
             populate(cluster)
         if is_crashed:
             crash_with_write_leases(cluster, mount)

@@ -94,14 +94,26 @@ def check_format_4_content(cluster, mount):
     assert (cluster.mount("restored").path / "texture").read_bytes() == TEXTURE
 
 
+def check_format_5_content(cluster, mount):
+    def read_textures(root):
+        return {path.name: (path / "texture").read_bytes() for path in root.iterdir()}
+
+    expected = dict.fromkeys(("chair", "table", "stool"), TEXTURE)
+    releases = cluster.mount_release("library").path
+    assert (releases / "current").readlink() == Path("releases/2")
+    assert read_textures(releases / "current/library") == {"chair": TEXTURE, "table": b"old"}
+    for root in (mount, releases / "releases/3/library", cluster.mount("variant").path):
+        assert read_textures(root) == expected
+
+
 @requires_root
 @pytest.mark.parametrize("is_crashed", [False, True], ids=["stopped", "crashed"])
-@pytest.mark.parametrize("version", [2, 3, 4])
+@pytest.mark.parametrize("version", [2, 3, 4, 5])
 def test_cluster_of_a_later_format_version_opens_and_upgrades(create_cluster, fuse, version, is_crashed):
     with start_archived_cluster(create_cluster, f"format-{version}" + "-crashed" * is_crashed) as cluster:
         # In the order of the archive's state directories.
         mounts = {name: cluster.mount(name, *["--write-back"] * (name == "frames")).path
-                  for name in ("frames", "limited", "shots", "linked")[:version]}
+                  for name in ("frames", "limited", "shots", "linked", "library")[:version]}
 
         def check_all_content():
             check_format_2_content(cluster, mounts["frames"])
@@ -109,6 +121,8 @@ def test_cluster_of_a_later_format_version_opens_and_upgrades(create_cluster, fu
                 check_format_3_content(cluster, mounts["shots"])
             if version >= 4:
                 check_format_4_content(cluster, mounts["linked"])
+            if version >= 5:
+                check_format_5_content(cluster, mounts["library"])
 
         if is_crashed:
             assert [(mounts["frames"] / name).read_bytes() for name in LEASED_NAMES] == [TEXTURE, TEXTURE]
@@ -116,13 +130,17 @@ def test_cluster_of_a_later_format_version_opens_and_upgrades(create_cluster, fu
             with (mounts["frames"] / "saved").open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         check_all_content()
-        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 4, "feature_version": 6}
+        assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": max(version, 4),
+                                                          "feature_version": 6}
         check_all_content()
 
         with expect_errno(errno.EDQUOT):
             (mounts["limited"] / "large").write_bytes(FRAME)
         assert "access grant render" in cluster.run("volume", "promote", "mirrored").stdout
         (cluster.mount("mirrored").path / "added").write_bytes(TEXTURE)
+        if version >= 5:
+            with expect_errno(errno.EDQUOT):
+                (mounts["library"] / "stool/large").write_bytes(FRAME)
         if version >= 3:
             with expect_errno(errno.EDQUOT), (mounts["shots"] / "texture").open("ab", buffering=0) as file:
                 file.write(FRAME)
