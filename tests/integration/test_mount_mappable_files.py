@@ -461,3 +461,31 @@ def test_host_with_an_expired_session_goes_on_only_if_nobody_has_changed_its_fil
         assert not try_append(remote / "kept-shm", b"x")
         kept_mapping.flush()
         assert (remote / "kept-shm").read_bytes() == b"s" * PAGE
+
+
+@RESTARTS
+def test_restart_just_after_a_locked_file_was_reopened_keeps_its_cache_lock(cluster, fuse, restart):
+    cluster.run("volume", "create", "shots")
+    client, other = cluster.mount("shots"), cluster.mount("shots", "--mappable-files", "*.npy")
+    path = client.path / NAME
+    path.write_bytes(bytes(PAGE))
+
+    def take_shared_locks(end_time):
+        with open(path, "rb") as file:
+            while time.monotonic() < end_time:
+                fcntl.flock(file, fcntl.LOCK_SH)
+                fcntl.flock(file, fcntl.LOCK_UN)
+
+    for _ in range(3):
+        with ThreadPoolExecutor(8) as executor:
+            readers = [executor.submit(take_shared_locks, time.monotonic() + 0.3) for _ in range(8)]
+            while not all(reader.done() for reader in readers):
+                with open(path, "r+b", 0) as file:
+                    file.write(b"0")
+        time.sleep(0.05)
+        with map_file(path):
+            restart(client)
+            open(path, "rb").close()
+            time.sleep(0.2)  # For the RELEASE of that descriptor.
+            with expect_errno(errno.EBUSY), open(other.path / NAME, "r+b", 0) as file:
+                file.write(b"other")

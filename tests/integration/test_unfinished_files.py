@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -112,6 +113,38 @@ def test_normal_exits_and_killed_processes_that_did_not_write_finish_a_file(asse
         child.wait()
         file.write(b", second half")
     assets_cluster.run("release", "publish", "assets")
+
+
+@requires_root
+@pytest.mark.parametrize("mode", ["regular", "lazy", "write-back", "forced"])
+def test_close_that_a_stopped_mount_has_not_read_at_its_unmount(assets_cluster, mode):
+    """A mapping delays the RELEASE beyond the FLUSH, so the unmount is certain to discard it."""
+    mount = assets_cluster.mount("assets", *["--write-back"] * (mode == "write-back"))
+    writer = start_python("""import ctypes, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.write(descriptor, b'whole')
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+assert libc.mmap(None, 5, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, 0) != 2**64 - 1
+os.close(descriptor); print(flush=True); input()""", mount.path / "wood.tx")
+    assert writer.stdout.readline()
+    unmount = ["umount", "--no-canonicalize", "--internal-only", mount.path]
+    pid = mount.get_pid()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        if mode in ("lazy", "forced"):
+            run(*unmount, "--lazy", *["--force"] * (mode == "forced"))
+        if mode != "forced":
+            writer.communicate("\n", 60)
+        # That of a block mount waits for the server.
+        unmounter = subprocess.Popen(unmount if mode in ("regular", "write-back") else ["true"])
+        wait_until(lambda: str(mount.path) not in Path("/proc/self/mounts").read_text(), "the mount is detached")
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert unmounter.wait(60) == 0
+    wait_until(lambda: assets_cluster.run_json("volume", "show", "assets")["session_count"] == 0, "the mount has ended")
+    wait_for_causes(assets_cluster, {"/wood.tx": "session-ended"} if mode == "forced" else {})
+    if mode == "forced":
+        writer.communicate("\n", 60)
 
 
 @requires_root

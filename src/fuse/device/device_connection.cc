@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "fuse/device/private_descriptors.h"
+#include "runtime/worker_call.h"
 
 namespace rowan {
 namespace {
@@ -75,6 +76,12 @@ Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::functi
   StartReceiving();
   if (IsBlockMount(supervisor_.mount().device_number)) threads_->StartUnmountMonitor();
   const Status status = co_await ended_.Get();
+  // At once, because the writers of a forcibly unmounted file system soon fail and close their files.
+  if (!IsConnected(supervisor_.mount())) {
+    has_released_all_handles_ =
+        co_await CallOnWorker(runtime_, kShutdownTimeout,
+                              [number = supervisor_.mount().device_number] { return IsFileSystemDestroyed(number); });
+  }
   tasks.Cancel();
   threads_->Stop();
   co_await JoinWithTimeout(runtime_, handlers(), is_handing_over_ ? kHandoverDrainTimeout : kShutdownTimeout);

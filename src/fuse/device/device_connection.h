@@ -28,6 +28,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   CallerInspector& inspector() override { return inspector_; }
   bool is_resuming() const override { return supervisor_.is_resuming(); }
   bool fails_inherited_requests() const override { return supervisor_.fails_inherited_requests(); }
+  bool has_released_all_handles() const override { return has_released_all_handles_; }
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
@@ -74,6 +75,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Future<Empty> is_attached_;  // The inherited open files may cause a notification earlier.
   Future<Status> ended_;
   bool is_handing_over_ = false;
+  bool has_released_all_handles_ = false;
   std::unique_ptr<RequestSlots> slots_;
   std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
   size_t refresh_count_ = 0;                // Of the threads of this process that may be sending requests.

@@ -93,6 +93,8 @@ class FuseConnection : public Kernel {
   // As in SupervisorLink.
   virtual bool is_resuming() const = 0;
   virtual bool fails_inherited_requests() const = 0;
+  // Whether the kernel has destroyed the file system together with its connection, which proves that no handle is left.
+  virtual bool has_released_all_handles() const { return false; }
   RetainedMemory& retained_memory() const { return memory_; }
   DirectoryOffsets& directory_offsets() { return directory_offsets_; }
 

@@ -94,6 +94,7 @@ class LiveFileSystem::PendingHandle {
 
 void LiveFileSystem::InheritOpenFiles() {
   for (RetainedRecord& record : client_.retained_memory()->TakeInheritedRecords(RecordKind::kOpenFile)) {
+    if (!OpenFile::IsRecordNeeded(record)) continue;
     const auto file = std::make_shared<OpenFile>(connection(), client_, std::move(record));
     const bool is_cached = mappable_files_.RestoreFile(*file);
     for (const auto& [handle, is_writable] : file->handles()) {
@@ -259,6 +260,7 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   if (open_file->IsWritable(file.fh)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
     ROWAN_CO_RETURN_IF_ERROR(open_file->CheckPageWrites(file.fh));
+    open_file->RecordFlush(file.fh);
     co_await open_file->UnchargeIfNameless();
   }
   co_await open_file->AnnounceFlockClose(file.fh);
@@ -306,7 +308,7 @@ Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   ForgetFileIfClosed(*file);
 }
 
-void LiveFileSystem::ForgetFileIfClosed(const OpenFile& file) {
+void LiveFileSystem::ForgetFileIfClosed(OpenFile& file) {
   const InodeId inode = file.inode();
   if (file.has_pending_close() || file.has_pending_unlocks()) {
     refused_closes_.insert(inode);
@@ -315,6 +317,7 @@ void LiveFileSystem::ForgetFileIfClosed(const OpenFile& file) {
     close_retries_.Spawn(RepeatRefusedCloses());
     current_task_context = request_id;
   } else if (!file.has_handles() && FindOpenFile(inode.value()).get() == &file) {
+    file.EraseRecord();
     open_files_.erase(inode);
   }
 }
@@ -423,10 +426,13 @@ Task<Status> LiveFileSystem::Shutdown() {
   handle_removals_.Cancel();
   close_retries_.Cancel();
   const Status flush_status = co_await FlushOpenFiles();
-  // A forced unmount ends the connection just as a regular one does, so only a RELEASE proves that a file was closed.
-  const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
+  // A regular unmount discards the RELEASE requests that the mount has not read yet.
+  const auto finish = [](OpenFile& file, bool is_released) -> Task<> {
+    if (is_released) co_await file.RemoveFlushedHandles();
+    std::ignore = co_await file.Finish();
+  };
   TaskGroup closes;
-  for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file));
+  for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file, connection().has_released_all_handles()));
   co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
   co_return flush_status;
 }

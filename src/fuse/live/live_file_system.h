@@ -128,7 +128,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> SaveChanges(fuse_req_t request, OpenFile& file, uint64_t handle);
   Task<> RemoveHandle(InodeId inode, uint64_t handle);
   // Forgets `file` once it has no handle and the volume has accepted its close.
-  void ForgetFileIfClosed(const OpenFile& file);
+  void ForgetFileIfClosed(OpenFile& file);
   Task<> RepeatRefusedCloses();
   Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range) override;
   Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,

@@ -67,6 +67,11 @@ OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
   if (has_pending_unlocks()) StartUnlocks({});
 }
 
+bool OpenFile::IsRecordNeeded(const RetainedRecord& record) {
+  const auto state = record.Load<State>();
+  return !state.handles.empty() || state.is_unfinished || !state.pending_unlocks.empty();
+}
+
 void OpenFile::RetainState() {
   const std::optional<UnfinishedCause> failure =
       std::exchange(state_.failure, std::max(state_.failure, GetProvisionalFailure()));
@@ -142,6 +147,7 @@ Task<> OpenFile::ReleaseLocks(uint64_t handle) {
 }
 
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
+  flushed_handles_.erase(handle);
   const bool had_kill_candidates = HasSignaledWriters(handle);
   if (had_kill_candidates) {
     co_await ReleaseLocks(handle);  // They must not last until a kill candidate has exited.
@@ -168,6 +174,10 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
   if (!has_handles()) client_.ForgetLocks(inode());
   RetainState();
+}
+
+Task<> OpenFile::RemoveFlushedHandles() {
+  while (!flushed_handles_.empty()) co_await RemoveHandle(*flushed_handles_.begin());
 }
 
 Task<> OpenFile::BeginChange(pid_t thread_id) {
@@ -213,6 +223,7 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, DataChangeKin
 void OpenFile::MarkUnfinished(pid_t thread_id) {
   if (!std::exchange(state_.is_unfinished, true)) mark_time_ = runtime_.Now();
   has_pending_close_ = false;
+  flushed_handles_.clear();
   killed_writers_.AddWriter(thread_id);
   RetainState();
 }
