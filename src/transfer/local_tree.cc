@@ -11,6 +11,7 @@
 
 #include "base/timespec.h"
 #include "runtime/local_files.h"
+#include "runtime/process_status.h"
 #include "transfer/local_metadata.h"
 
 namespace rowan {
@@ -70,6 +71,25 @@ Result<bool> ReadNames(int descriptor, std::vector<std::string>& names) {
     if (name != "." && name != "..") names.emplace_back(name);
   }
   return size > 0;
+}
+
+// Follows the symlinks at the end of `path`, unless they dangle. A relative path stays relative: the name that the
+// kernel has for the working directory leads elsewhere once another host has replaced that directory.
+Result<std::filesystem::path> ResolveLastName(std::filesystem::path path) {
+  constexpr int kMaxSymlinkCount = 40;
+  for (int count = 0; count <= kMaxSymlinkCount; ++count) {
+    while (path.has_parent_path() && path.has_relative_path() && (!path.has_filename() || path.filename() == ".")) {
+      path = path.parent_path();
+    }
+    if (struct stat status{}; stat(path.c_str(), &status) != 0) {
+      if (path.empty() || (errno != ENOENT && errno != ENOTDIR)) return MakeSystemError(errno, "cannot stat");
+      return path;
+    }
+    const std::string target = ReadLink(path);
+    if (target.empty()) return path;
+    path = path.parent_path() / target;
+  }
+  return MakeSystemError(ELOOP, "cannot stat");
 }
 
 }  // namespace
@@ -344,11 +364,10 @@ LocalTree::LocalTree(PosixRuntime& runtime, bool is_writable)
       flushes_(runtime, kFlushBatching, [this](auto files, Duration) { return FlushFiles(std::move(files)); }) {}
 
 Result<std::unique_ptr<LocalTree>> LocalTree::Open(PosixRuntime& runtime, const std::string& path, bool is_writable) {
-  std::error_code error;
-  std::filesystem::path root = std::filesystem::absolute(path, error);
-  if (!error) root = MakeAbsolutePath(std::filesystem::weakly_canonical(root, error));
-  if (error) return MakeSystemError(error.value(), fmt::format("cannot resolve {:?}", path));
-  const std::string parent_path = root.parent_path();
+  Result<std::filesystem::path> root = ResolveLastName(path);
+  if (!root.ok()) return MakeError(root.code(), "cannot resolve {:?}: {}", path, root.status());
+  if (!root->has_filename() || root->filename() == "..") *root /= ".";
+  const std::string parent_path = root->has_parent_path() ? root->parent_path() : ".";
   if (is_writable) ROWAN_RETURN_IF_ERROR(CreateDirectories(parent_path));
   const int descriptor = open(parent_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return MakeSystemError(errno, fmt::format("cannot open {:?}", parent_path));
@@ -356,7 +375,7 @@ Result<std::unique_ptr<LocalTree>> LocalTree::Open(PosixRuntime& runtime, const 
   auto tree = std::make_unique<LocalTree>(runtime, is_writable);
   tree->parent_descriptor_ = std::make_shared<FileDescriptor>(descriptor);
   tree->parent_directory_ = std::make_unique<Inode>(*tree, nullptr, "", InodeMetadata(), tree->parent_descriptor_);
-  tree->root_name_ = root.has_filename() ? root.filename() : ".";
+  tree->root_name_ = root->filename();
   return tree;
 }
 

@@ -331,6 +331,14 @@ class TreeCopier {
       co_return MakeTemporaryName(destination.name, options_.run_id);
     }
     const TreeInode::Entry entry{destination.name, std::move(existing)};
+    // RemoveTree refuses an excluded directory.
+    if (!options_.deletes_extraneous && !options_.IsExcluded(destination.path, entry)) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const auto entries, co_await (*entry.inode)->ListNextEntries());
+      if (!entries.empty()) {
+        co_return MakeError(ErrorCode::kIsDirectory,
+                            "the source is no directory, but the target is one with entries; --delete removes them");
+      }
+    }
     ROWAN_CO_RETURN_IF_ERROR(co_await remover_.RemoveTree(*destination.directory, entry, destination.path));
     co_return destination.name;
   }

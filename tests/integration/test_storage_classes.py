@@ -49,6 +49,8 @@ def test_show_is_archived_read_and_recalled(create_cluster, fuse):
     clone_root = cluster.mount("sequel").path
     assert {name: (clone_root / name).read_bytes() for name in contents} == contents
 
+    (clone_root / "link").symlink_to("a")
+    assert "is a symlink" in cluster.run("volume", "recall", "sequel:link", check=False).stderr
     assert "missing" in cluster.run("volume", "recall", "show:missing", check=False).stderr
     assert cluster.run_json("volume", "recall", "show@final:/a")["recalled_bytes"] == 5 * MIB + 1000
     assert get_class_bytes(cluster, "show") == {"default": 5 * MIB + 1000, "hdd": 3 * MIB}

@@ -96,9 +96,28 @@ def test_second_run_follows_every_change_of_type(cluster, source):
         if run_index == 0:
             for index in range(5000):  # Several pages of a listing.
                 (source / "tree-symlink" / str(index)).touch()
-        results = [cluster.run_json("import", source, "assets"), cluster.run_json("export", "assets", destination)]
+        results = [cluster.run_json("import", source, "assets", "--delete"),
+                   cluster.run_json("export", "assets", destination, "--delete")]
         assert describe_tree(destination) == describe_tree(source)
     assert [result["removed_entry_count"] for result in results] == [5000 + 4 * 4 + 4] * 2
+
+
+def test_only_delete_replaces_a_directory_that_has_entries(cluster, source):
+    destination = cluster.root / "destination"
+    create_files(destination, "cache/fluid.vdb")
+    (destination / "empty").mkdir()
+    for name in ("cache", "empty"):
+        (source / name).symlink_to("/scratch")
+    cluster.run("volume", "create", "links")
+    cluster.run("import", source, "links")
+    cluster.run("import", destination, "assets")
+    for arguments in (("import", source, "assets"), ("export", "links", destination)):
+        for options in (["--dry-run"], ["--keep-going"]):
+            result = cluster.run(*arguments, *options, check=False)
+            assert result.returncode == 1 and "--delete removes them" in result.stderr
+    cluster.run("export", "assets", cluster.root / "exported")
+    for root in (destination, cluster.root / "exported"):
+        assert (root / "cache/fluid.vdb").is_file() and (root / "empty").is_symlink()
 
 
 def test_single_file_does_not_replace_a_directory_tree(cluster, source):

@@ -70,6 +70,9 @@ class SimulatedCallers final : public CallerInspector {
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }
   bool MayBeSambaCleanup(pid_t) override { return true; }
   Task<> WaitForPreemptedFileUsers(uint64_t) override { co_await runtime_.Sleep(100ms); }
+  Result<std::vector<std::string>> FindSubmounts(pid_t, const CallerDirectory&) override {
+    return std::vector<std::string>();
+  }
   Task<bool> IsEntryBusy(EntryName) override { co_return false; }
 
   // Null unless the thread is inspectable.

@@ -11,7 +11,6 @@
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/tree/tree_directory.h"
-#include "client/jobs/mount_table.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "runtime/process_status.h"
 
@@ -71,37 +70,60 @@ Result<TreeDirectoryId> IdentifyDirectory(const GlobalOptions& options, const Tr
   return directory->Call(IdentifyCall());
 }
 
-// A path below `.snapshots` is in no live directory, so the source is named from the last one above it.
+// A path below `.snapshots` is in no live directory, so the source is named from the last one above it. Empty if
+// `directory` is in no snapshot.
+std::optional<CopySource> LocateSnapshotSource(const GlobalOptions& options, const TreeDirectory& directory) {
+  // The kernel's path may be outdated, but not its names from `.snapshots` on, which never change.
+  fs::path names = ReadLink(directory.GetLocalPath());
+  fs::path ancestor = directory.GetLocalPath();
+  CopySource source;
+  for (; names.has_filename(); names = names.parent_path()) {
+    ancestor /= "..";
+    if (names.filename() == kSnapshotListName && !source.snapshot_name.empty()) {
+      if (Result<TreeDirectoryId> base = IdentifyDirectory(options, {.path = ancestor}); base.ok()) {
+        source.base = *std::move(base);
+        return source;
+      }
+    }
+    source.path = fs::path(std::exchange(source.snapshot_name, names.filename())) / source.path;
+  }
+  return std::nullopt;
+}
+
 Result<CopySource> LocateMountedSource(const GlobalOptions& options, const fs::path& path) {
   std::error_code error;
   const bool is_directory = fs::is_directory(fs::symlink_status(path, error));
-  fs::path base =
-      error ? fs::path() : fs::canonical(is_directory ? path : fs::absolute(path, error).parent_path(), error);
   if (error) return MakeSystemError(error.value(), "cannot find the source");
-  CopySource source;
-  if (!is_directory) source.path = path.filename();
-  Result<TreeDirectoryId> identity = IdentifyDirectory(options, {.path = base});
-  if (!identity.ok()) {
-    const auto marker = std::ranges::find(base, fs::path(kSnapshotListName));
-    if (marker == base.end() || std::next(marker) == base.end()) return identity.status();
-    source.snapshot_name = *std::next(marker);
-    for (auto part = base.end(); part != std::next(marker, 2);) source.path = (*--part / source.path).string();
-    fs::path live_path;
-    for (auto part = base.begin(); part != marker; ++part) live_path /= *part;
-    identity = IdentifyDirectory(options, {.path = live_path});
-    // Otherwise that entry is a stored directory, and not the list of snapshots.
-    if (IdentifyDirectory(options, {.path = live_path / kSnapshotListName}).ok()) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "the path has a stored {:?}; name the source as VOLUME@SNAPSHOT:PATH", kSnapshotListName);
-    }
-  }
-  ROWAN_ASSIGN_OR_RETURN(source.base, std::move(identity));
-  return source;
+  const std::string name = is_directory ? "" : path.filename();
+  const fs::path base_path = is_directory ? path : path.has_parent_path() ? path.parent_path() : ".";
+  ROWAN_ASSIGN_OR_RETURN(const auto base, TreeDirectory::Open(options, {.path = base_path}, TreeAccess::kRead));
+  const Result<TreeDirectoryId> identity = base->Call(IdentifyCall());
+  std::optional<CopySource> source = identity.ok() ? CopySource{*identity} : LocateSnapshotSource(options, *base);
+  if (!source) return identity.status();
+  // `cp -a` would copy what is mounted there, and not what that hides.
+  ROWAN_RETURN_IF_ERROR(base->CheckForMountPoints(name));
+  source->path = fs::path(source->path) / name;
+  return *std::move(source);
 }
 
 Result<CopySource> LocateSource(const GlobalOptions& options, const TreePath& path) {
   if (!path.volume) return LocateMountedSource(options, path.path);
   return CopySource{{.volume_name = path.volume->volume_name}, path.volume->snapshot_name, path.path};
+}
+
+// The token of the highest directory of the same mount and volume that `..` leads to from `directory`, or 0.
+uint64_t FindTopToken(const GlobalOptions& options, const TreeDirectory& directory) {
+  uint64_t token = 0;
+  const std::optional<dev_t> device = FindDeviceNumber(directory.GetLocalPath());
+  fs::path ancestor = directory.GetLocalPath();
+  for (fs::path names = ReadLink(ancestor); FindDeviceNumber(ancestor) == device; names = names.parent_path()) {
+    if (const Result<TreeDirectoryId> identity = IdentifyDirectory(options, {.path = ancestor}); identity.ok()) {
+      token = identity->token;
+    }
+    if (!names.has_filename()) break;
+    ancestor /= "..";
+  }
+  return token;
 }
 
 // After the first SIGINT or SIGTERM it cancels the job, and still learns its outcome.
@@ -128,22 +150,18 @@ Result<TreeJobStatus> RunJob(TreeDirectory& directory, BeginCall begin) {
   }
 }
 
-// `rm -r` fails at a mount point, of which the shard knows nothing.
-Status CheckForMountPoints(const std::string& path) {
-  std::error_code error;
-  const std::string prefix = std::filesystem::canonical(path, error).string() + '/';
-  if (error) return {};  // Opening it reports that.
-  for (const MountEntry& mount : ParseMountTable(ReadProcessFile(getpid(), "mountinfo"))) {
-    if ((mount.mount_point + '/').starts_with(prefix)) {
-      return MakeError(ErrorCode::kBusy, "{:?} is a mount point", mount.mount_point);
-    }
-  }
-  return {};
+// A mount accepts a source that was opened in it. One from another mount of the volume, or in the form VOLUME:PATH,
+// must be below a directory that the caller can open from the destination.
+Result<TreeJobStatus> RunCopyJob(const GlobalOptions& options, const TreeEntry& entry, const CopySource& source) {
+  Result<TreeJobStatus> status = RunJob(*entry.directory, CopyCall{source, entry.name, source.base.token});
+  if (status.code() != ErrorCode::kStale || entry.directory->GetLocalPath().empty()) return status;
+  return RunJob(*entry.directory, CopyCall{source, entry.name, FindTopToken(options, *entry.directory)});
 }
 
 Status RemoveTreeAtPath(const GlobalOptions& options, const RemoveArguments& arguments) {
-  if (!arguments.path.volume) ROWAN_RETURN_IF_ERROR(CheckForMountPoints(arguments.path.path));
   ROWAN_ASSIGN_OR_RETURN(const TreeEntry entry, OpenEntry(options, arguments.path));
+  // The mount repeats this check, but only after the question.
+  ROWAN_RETURN_IF_ERROR(entry.directory->CheckForMountPoints(entry.name));
   ROWAN_ASSIGN_OR_RETURN(const auto root, TreeDirectory::Open(options, arguments.path, TreeAccess::kRead));
   ROWAN_ASSIGN_OR_RETURN(const TreeDirectoryId identity, root->Call(IdentifyCall()));
   ROWAN_ASSIGN_OR_RETURN(const DirectoryUsagePage page, root->Call(GetUsageCall()));
@@ -171,9 +189,9 @@ Status CopyTreeToPath(const GlobalOptions& options, const CopyArguments& argumen
   if (arguments.source.path.size() > PATH_MAX) {
     return MakeError(ErrorCode::kNameTooLong, "SOURCE has more than {} bytes", PATH_MAX);
   }
-  ROWAN_ASSIGN_OR_RETURN(CopySource source, LocateSource(options, arguments.source));
+  ROWAN_ASSIGN_OR_RETURN(const CopySource source, LocateSource(options, arguments.source));
   ROWAN_ASSIGN_OR_RETURN(const TreeEntry entry, OpenEntry(options, arguments.destination));
-  ROWAN_ASSIGN_OR_RETURN(const TreeJobStatus status, RunJob(*entry.directory, CopyCall{std::move(source), entry.name}));
+  ROWAN_ASSIGN_OR_RETURN(const TreeJobStatus status, RunCopyJob(options, entry, source));
   std::string text = fmt::format("Copied {} files and directories to {:?}. They share {} with the source.",
                                  status.inode_count, arguments.destination.text, FormatSize(status.byte_count));
   if (status.unfinished_file_count > 0) {

@@ -1,11 +1,12 @@
 #include "cli/tree/tree_directory.h"
 
 #include <fcntl.h>
-#include <sys/xattr.h>
 
 #include <cerrno>
 
 #include "admin/connection.h"
+#include "client/jobs/mount_table.h"
+#include "client/jobs/submounts.h"
 #include "client/read/granted_paths.h"
 #include "client/tree/tree_ioctl.h"
 #include "runtime/file_descriptor.h"
@@ -27,11 +28,20 @@ class MountedDirectory final : public TreeDirectory {
     return Open(descriptor_.get(), child.name, O_NOFOLLOW);
   }
 
+  std::string GetLocalPath() const override { return FormatDescriptorPath(descriptor_.get()); }
+
+  Status CheckForMountPoints(std::string_view name) const override {
+    ROWAN_ASSIGN_OR_RETURN(const auto submounts, ListSubmounts(getpid(), descriptor_.get()));
+    return CheckNoSubmount(submounts, name);
+  }
+
  private:
   Result<TreeReply> SendCall(TreeCall call) override {
-    if (ChangesVolume(call)) fremovexattr(descriptor_.get(), kWriteProbeXattrName);
+    if (auto* removal = std::get_if<RemoveCall>(&call)) removal->descriptor = descriptor_.get();
     TransactionBuffer buffer = EncodeBuffer(call);
-    if (ioctl(descriptor_.get(), kTreeIoctl, &buffer) == 0) {
+    const int result = ChangesVolume(call) ? SendChangingIoctl(descriptor_.get(), kTreeIoctl, buffer)
+                                           : ioctl(descriptor_.get(), kTreeIoctl, &buffer);
+    if (result == 0) {
       ROWAN_ASSIGN_OR_RETURN(TreeOutcome outcome, DecodeBuffer<TreeOutcome>(buffer));
       if (outcome.error_code != ErrorCode::kOk) return Status{outcome.error_code, std::move(outcome.error_message)};
       return std::move(outcome.reply);

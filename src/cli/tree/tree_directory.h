@@ -31,6 +31,11 @@ class TreeDirectory {
   // `child` is from a DirectoryUsagePage of this directory. kPermissionDenied if the caller may not read it.
   virtual Result<std::unique_ptr<TreeDirectory>> OpenChild(const DirectoryUsage& child) = 0;
 
+  // A local path that keeps leading to this directory. Empty for VOLUME:PATH.
+  virtual std::string GetLocalPath() const { return {}; }
+  // kBusy if a mount point is at or below the entry `name`, or below any entry if `name` is empty.
+  virtual Status CheckForMountPoints(std::string_view /*name*/) const { return {}; }
+
   template <typename TypedCall>
   Result<typename TypedCall::Reply> Call(TypedCall call) {
     ROWAN_ASSIGN_OR_RETURN(TreeReply reply, SendCall(std::move(call)));

@@ -163,6 +163,10 @@ Result<uint64_t> RecallLocation(AdminClient& admin, const VolumeLocation& locati
     ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
     ViewReader reader(*pool, view);
     ROWAN_ASSIGN_OR_RETURN(const Attributes root, runtime.Run(reader.ResolvePath(location.path.value_or(""))));
+    // An absolute target depends on where a host has mounted the volume.
+    if (S_ISLNK(root.mode)) {
+      return MakeError(ErrorCode::kInvalidArgument, "it is a symlink, which has no data; name its target instead");
+    }
     ROWAN_RETURN_IF_ERROR(runtime.Run(recall.AddTree(reader, root)));
   }
   return runtime.Run(recall.Finish());

@@ -2,9 +2,13 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
@@ -24,6 +28,7 @@ std::vector<MountEntry> ParseMountTable(std::string_view text) {
     const std::vector<absl::string_view> fields = absl::StrSplit(line, ' ');
     if (fields.size() <= kFirstOptionalField) continue;
     MountEntry entry{std::string(fields[0]), std::string(fields[2]), UnescapePath(fields[3]), UnescapePath(fields[4])};
+    entry.parent_id = std::string(fields[1]);
     for (size_t index = kFirstOptionalField; index < fields.size() && fields[index] != "-"; ++index) {
       entry.is_shared |= fields[index].find("shared:") == 0;
       entry.is_slave |= fields[index].find("master:") == 0;
@@ -42,5 +47,15 @@ const MountEntry* FindMount(const std::vector<MountEntry>& table, std::string_vi
   const auto found = std::ranges::find(table, id, &MountEntry::id);
   return found != table.end() ? &*found : nullptr;
 }
+
+std::string ReadMountId(int descriptor) {
+  const std::vector<uint64_t> id =
+      ParseStatusField(ReadProcessFile(getpid(), fmt::format("fdinfo/{}", descriptor)), "mnt_id", 10);
+  return id.empty() ? "" : std::to_string(id.front());
+}
+
+FileDescriptor OpenPath(const std::string& path) { return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC)); }
+
+std::string FormatDescriptorPath(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
 }  // namespace rowan

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/file_descriptor.h"
+
 namespace rowan {
 
 struct MountEntry {
@@ -20,6 +22,7 @@ struct MountEntry {
   std::string mount_point;
   bool is_shared = false;
   bool is_slave = false;
+  std::string parent_id;
 };
 
 std::vector<MountEntry> ParseMountTable(std::string_view text);
@@ -27,5 +30,12 @@ std::vector<MountEntry> ParseMountTable(std::string_view text);
 uint64_t FindMountNamespaceId();
 // Null if `table` has no mount with `id`.
 const MountEntry* FindMount(const std::vector<MountEntry>& table, std::string_view id);
+// The id of the mount through which this process's `descriptor` was opened. Empty if it is unknown.
+std::string ReadMountId(int descriptor);
+
+// With O_PATH.
+FileDescriptor OpenPath(const std::string& path);
+// A path that leads to what this process's `descriptor` refers to, whatever has been renamed since.
+std::string FormatDescriptorPath(int descriptor);
 
 }  // namespace rowan

@@ -19,17 +19,6 @@ namespace {
 constexpr char kCoverName[] = "rowan-pinned";
 constexpr unsigned long kCoverFlags = MS_NOSUID | MS_NODEV | MS_NOATIME;
 
-FileDescriptor OpenPath(const std::string& path) { return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC)); }
-
-std::string FormatDescriptorPath(const FileDescriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
-
-std::string ReadMountId(const std::string& path) {
-  const FileDescriptor directory = OpenPath(path);
-  const std::vector<uint64_t> id =
-      ParseStatusField(ReadProcessFile(getpid(), fmt::format("fdinfo/{}", directory.get())), "mnt_id", 10);
-  return id.empty() ? "" : std::to_string(id.front());
-}
-
 // `file` keeps showing the namespace in which it was opened.
 std::vector<MountEntry> ReadMountTable(const FileDescriptor& file) {
   std::string text;
@@ -51,7 +40,8 @@ FileDescriptor CoverMount(const std::string& mount_point, const std::string& lin
     return {};
   }
   if (symlink(link_target.c_str(), (mount_point + "/current").c_str()) == 0 && mkdir(releases_path.c_str(), 0) == 0 &&
-      mount(FormatDescriptorPath(releases).c_str(), releases_path.c_str(), nullptr, MS_BIND, nullptr) == 0 &&
+      mount(FormatDescriptorPath(releases.get()).c_str(), releases_path.c_str(), nullptr, MS_BIND | MS_REC, nullptr) ==
+          0 &&
       mount(nullptr, root, nullptr, MS_REMOUNT | MS_RDONLY | kCoverFlags, nullptr) == 0) {
     return OpenPath(mount_point);
   }
@@ -68,7 +58,7 @@ std::shared_ptr<PinnedNamespace> PinnedNamespace::TryEnter(const std::string& mo
   // A change from here on wakes the follower, so the namespace may be copied after it.
   self->host_table_file_ = OpenProcessFile(getpid(), "mountinfo");
   const std::vector<MountEntry> table = ReadMountTable(self->host_table_file_);
-  const MountEntry* covered = FindMount(table, ReadMountId(mount_point));
+  const MountEntry* covered = FindMount(table, ReadMountId(OpenPath(mount_point).get()));
   if (covered == nullptr || (!covered->is_shared && !covered->is_slave && is_remount_visible())) return nullptr;
   self->covered_mount_ = *covered;
   if (unshare(CLONE_NEWNS) != 0 && (!EnterUserNamespace().ok() || unshare(CLONE_NEWNS) != 0)) return nullptr;
@@ -98,7 +88,7 @@ void PinnedNamespace::RemoveCoverAfterUnmount() {
     if (!table.empty() && std::ranges::none_of(table, is_covered)) break;
   }
   // By its path, the cover could be another mount by now.
-  umount2(FormatDescriptorPath(std::exchange(cover_, {})).c_str(), MNT_DETACH);
+  umount2(FormatDescriptorPath(std::exchange(cover_, {}).get()).c_str(), MNT_DETACH);
 }
 
 }  // namespace rowan

@@ -3,11 +3,15 @@
 #pragma once
 
 #include <sys/ioctl.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/status.h"
@@ -16,9 +20,17 @@ namespace rowan {
 
 enum class TransactionAction : uint8_t { kBegin, kCommit, kAbort };
 
+struct FollowedSymlink {
+  uint64_t directory_node = 0;  // The st_ino of its directory.
+  std::string name;
+  std::string target;
+
+  bool operator==(const FollowedSymlink&) const = default;
+};
+
 struct TransactionCall {
   TransactionAction action = TransactionAction::kBegin;
-  // For kCommit and kAbort, on any directory of the volume.
+  // For kCommit and kAbort, on a directory that shows the view.
   std::string view_name;
   // For the kBegin of `transaction run`: the path that the view will cover. The transaction is then aborted when the
   // ioctl's directory is closed, unless it has ended or its commit has been refused.
@@ -26,6 +38,11 @@ struct TransactionCall {
   // For its kCommit, and whether that path has stopped leading to the view.
   bool is_by_job = false;
   bool has_job_escaped = false;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::optional<uint32_t> descriptor;  // Of the ioctl. A command of 0.5 omits it.
+  // For the kBegin of `transaction run`: the mount's symlinks by which the given path leads to `covered_path`.
+  std::vector<FollowedSymlink> followed_symlinks;
 };
 
 struct TransactionReply {
@@ -37,6 +54,9 @@ struct TransactionReply {
   // Of a kCommit that has failed: the transaction has not been aborted; a file is open for writing on this host.
   bool is_kept = false;
   bool has_local_writers = false;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  uint32_t job_tag = 0;  // Of the kBegin of `transaction run`: see GetViewJobTag.
 };
 
 // Has the encoded call, and then the encoded reply. An ioctl's argument has less than 16 KiB.
@@ -46,6 +66,21 @@ struct TransactionBuffer {
 };
 
 inline constexpr unsigned kTransactionIoctl = _IOWR('r', 0xa2, TransactionBuffer);
+
+// The kernel checks a read-only bind mount for the removal of an xattr, but not for an ioctl. So a thread removes this
+// one from the directory before each call that changes the volume. The mount notes that, answers ENODATA, and fails
+// any other such call with EROFS.
+inline constexpr const char* kWriteProbeXattrName = "system.rowan.write_probe";
+
+// Sends the write probe and then the ioctl, whose result it returns.
+inline int SendChangingIoctl(int descriptor, unsigned command, TransactionBuffer& buffer) {
+  // A mount that restarts between the two has forgotten the probe.
+  for (int remaining_count = 3;; --remaining_count) {
+    const bool is_probed = fremovexattr(descriptor, kWriteProbeXattrName) != 0 && errno == ENODATA;
+    const int result = ioctl(descriptor, command, &buffer);
+    if (result == 0 || errno != EROFS || !is_probed || remaining_count == 0) return result;
+  }
+}
 
 // A `message` that does not fit is cut off, and then cannot be decoded.
 TransactionBuffer EncodeBuffer(const auto& message) {

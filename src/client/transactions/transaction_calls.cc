@@ -9,6 +9,8 @@
 #include <filesystem>
 
 #include "client/jobs/job_supervisor.h"
+#include "client/jobs/mount_table.h"
+#include "client/transactions/followed_symlinks.h"
 #include "client/transactions/mount_protocol.h"
 #include "client/transactions/view_name.h"
 #include "client/transactions/view_namespace.h"
@@ -21,7 +23,7 @@ namespace {
 using Path = std::filesystem::path;
 
 struct OpenDirectory {
-  Path path;  // Canonical.
+  Path path;  // The kernel's name for `descriptor`. It is outdated if another host has moved an ancestor.
   FileDescriptor descriptor;
 };
 
@@ -29,19 +31,37 @@ struct OpenTransaction {
   OpenDirectory directory;  // Any of its volume.
   Path view_path;
   uint64_t view_node = 0;  // Only if this process has begun it.
+  uint32_t job_tag = 0;
 };
 
 Result<OpenDirectory> Open(const Path& path) {
-  std::error_code error;
-  OpenDirectory directory{std::filesystem::canonical(path, error)};
-  if (!error) directory.descriptor = FileDescriptor(open(directory.path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.descriptor.is_valid()) return directory;
-  return MakeSystemError(error ? error.value() : errno, fmt::format("cannot open directory {:?}", path.native()));
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return MakeSystemError(errno, fmt::format("cannot open directory {:?}", path.native()));
+  return OpenDirectory{ReadLink(FormatDescriptorPath(descriptor.get())), std::move(descriptor)};
 }
 
-Result<TransactionReply> CallMount(const OpenDirectory& directory, const TransactionCall& call) {
+// The path of a view is printed, and that of its directory is covered, so both must be right.
+Result<OpenDirectory> OpenWithCurrentPath(const Path& path) {
+  // A lookup beside a rename can return an alias, whose inode number differs from that of the next lookup.
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    ROWAN_ASSIGN_OR_RETURN(OpenDirectory directory, Open(path));
+    std::error_code error;
+    if (std::filesystem::equivalent(directory.path, FormatDescriptorPath(directory.descriptor.get()), error)) {
+      return directory;
+    }
+  }
+  return MakeError(ErrorCode::kStale,
+                   "cannot find an absolute path of {:?}: a directory above it has been moved, or may not be searched; "
+                   "enter the working directory again by its present path",
+                   path.native());
+}
+
+Result<TransactionReply> CallMount(const OpenDirectory& directory, TransactionCall call) {
+  call.descriptor = directory.descriptor.get();
   TransactionBuffer buffer = EncodeBuffer(call);
-  if (ioctl(directory.descriptor.get(), kTransactionIoctl, &buffer) == 0) return DecodeBuffer<TransactionReply>(buffer);
+  if (SendChangingIoctl(directory.descriptor.get(), kTransactionIoctl, buffer) == 0) {
+    return DecodeBuffer<TransactionReply>(buffer);
+  }
   if (errno == ENOTTY || errno == ENOSYS || errno == EINVAL || errno == EOPNOTSUPP) {
     return MakeError(ErrorCode::kNotSupported, "{:?} is not in a live mount of Rowan 0.5 or later",
                      directory.path.native());
@@ -57,15 +77,16 @@ Status GetError(const Result<TransactionReply>& reply) {
   return reply.ok() ? Status{reply->error_code, reply->error_message} : reply.status();
 }
 
-// Every directory of the volume leads to the view. Beside the transaction's directory, `..` and relative symlinks keep
-// their meaning. If another host has removed that, an ancestor remains.
+// Beside the transaction's directory, `..` and relative symlinks keep their meaning. If another host has removed that,
+// an ancestor remains. Above a mount point, the volume may be read-only.
 Path FindViewPath(const OpenDirectory& directory, const std::string& view_name, uint64_t view_node) {
-  const std::optional<dev_t> device = FindDeviceNumber(fmt::format("/proc/self/fd/{}", directory.descriptor.get()));
+  const std::string mount_id = ReadMountId(directory.descriptor.get());
   std::vector<Path> candidates{directory.path.parent_path(), directory.path};
   for (Path path = candidates.front(); path.has_relative_path();) candidates.push_back(path = path.parent_path());
   for (const Path& candidate : candidates) {
     struct stat status{};
-    if (lstat((candidate / view_name).c_str(), &status) == 0 && status.st_dev == device && status.st_ino == view_node) {
+    if (ReadMountId(OpenPath(candidate).get()) == mount_id && lstat((candidate / view_name).c_str(), &status) == 0 &&
+        status.st_ino == view_node) {
       return candidate / view_name;
     }
   }
@@ -90,27 +111,43 @@ std::string DescribeLocalWriters(const Path& view_path) {
   return descriptions.empty() ? "" : fmt::format(": {}", fmt::join(descriptions, ", "));
 }
 
-Result<OpenTransaction> Begin(const std::string& path, bool is_for_job) {
-  ROWAN_ASSIGN_OR_RETURN(OpenDirectory directory, Open(path));
-  const auto reply = CallMount(directory, {.covered_path = is_for_job ? directory.path.native() : ""});
+// `job_symlinks` is null unless the transaction is for a job.
+Result<OpenTransaction> Begin(const std::string& path, const FollowedSymlinks* job_symlinks) {
+  ROWAN_ASSIGN_OR_RETURN(OpenDirectory directory, OpenWithCurrentPath(path));
+  TransactionCall call;
+  if (job_symlinks != nullptr) {
+    call.covered_path = directory.path;
+    call.followed_symlinks = job_symlinks->ListInFileSystem(FindDeviceNumber(directory.path).value_or(0));
+  }
+  const auto reply = CallMount(directory, std::move(call));
   if (const Status error = GetError(reply); !error.ok()) {
     return MakeError(error.code, "cannot begin a transaction in {:?}: {}", path, error);
   }
   Path view_path = FindViewPath(directory, reply->view_name, reply->view_node);
-  return OpenTransaction{std::move(directory), std::move(view_path), reply->view_node};
+  return OpenTransaction{std::move(directory), std::move(view_path), reply->view_node,
+                         GetViewJobTag(reply->job_tag, reply->view_name)};
 }
 
 // The view of a transaction that has ended is gone, so only its parent must exist.
 Result<OpenTransaction> FindTransaction(const std::string& path) {
-  std::error_code error;
-  Path view_path = std::filesystem::canonical(path, error);
-  if (error) view_path = std::filesystem::absolute(path, error).lexically_normal();
-  if (!view_path.has_filename()) view_path = view_path.parent_path();
-  if (!ParseViewName(view_path.filename().native())) {
+  Path given_path = path;
+  while (given_path.has_parent_path() && given_path.has_relative_path() &&
+         (!given_path.has_filename() || given_path.filename() == ".")) {
+    given_path = given_path.parent_path();
+  }
+  Path view_name = given_path.filename();
+  Path parent_path = given_path.has_parent_path() ? given_path.parent_path() : ".";
+  // Such as "." in the view, or a symlink to it.
+  if (!ParseViewName(view_name.native()) || !ReadLink(given_path).empty()) {
+    view_name = Path(ReadLink(FormatDescriptorPath(OpenPath(given_path).get()))).filename();
+    parent_path = given_path / "..";
+  }
+  if (!ParseViewName(view_name.native())) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a path that `rowan transaction begin` has printed",
                      path);
   }
-  ROWAN_ASSIGN_OR_RETURN(OpenDirectory directory, Open(view_path.parent_path()));
+  ROWAN_ASSIGN_OR_RETURN(OpenDirectory directory, Open(parent_path));
+  Path view_path = directory.path / view_name;
   return OpenTransaction{std::move(directory), std::move(view_path)};
 }
 
@@ -154,7 +191,7 @@ Status Abort(const OpenTransaction& transaction) {
 }  // namespace
 
 Result<std::string> BeginMountedTransaction(const std::string& directory) {
-  ROWAN_ASSIGN_OR_RETURN(const OpenTransaction transaction, Begin(directory, /*is_for_job=*/false));
+  ROWAN_ASSIGN_OR_RETURN(const OpenTransaction transaction, Begin(directory, /*job_symlinks=*/nullptr));
   return transaction.view_path.native();
 }
 
@@ -169,22 +206,28 @@ Status AbortMountedTransaction(const std::string& view_path) {
 }
 
 Result<int> RunInTransaction(const std::string& directory, const std::vector<std::string>& command) {
-  ROWAN_ASSIGN_OR_RETURN(const OpenTransaction transaction, Begin(directory, /*is_for_job=*/true));
+  const FollowedSymlinks symlinks(directory);
+  ROWAN_ASSIGN_OR_RETURN(const OpenTransaction transaction, Begin(directory, &symlinks));
   // The inner process signals it if the view still covers the directory at the end.
   const FileDescriptor covered_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!covered_event.is_valid()) return MakeSystemError(errno, "cannot create an eventfd");
   const auto check_view = [&] {
-    if (!IsOutsideView(getpid(), transaction.view_path.filename().native(), transaction.directory.path.native())) {
+    if (!IsOutsideView(getpid(), transaction.job_tag, transaction.view_path.filename().native(),
+                       transaction.directory.path.native())) {
       eventfd_write(covered_event.get(), 1);
     }
   };
-  const auto enter_view = [&] { return EnterViewNamespace(transaction.view_path, transaction.directory.path); };
+  const auto enter_view = [&] {
+    return EnterViewNamespace(transaction.view_path, transaction.directory.path, transaction.directory.descriptor.get(),
+                              transaction.job_tag);
+  };
   ROWAN_ASSIGN_OR_RETURN(
       const int exit_code,
       RunJob({.command = command, .prepare = enter_view, .on_finished = check_view, .needs_all_descendants = true}));
   if (exit_code == 0) {
     eventfd_t count = 0;
-    ROWAN_RETURN_IF_ERROR(Commit(transaction, /*has_job_escaped=*/eventfd_read(covered_event.get(), &count) != 0));
+    const bool has_job_escaped = eventfd_read(covered_event.get(), &count) != 0 || symlinks.HasChanged();
+    ROWAN_RETURN_IF_ERROR(Commit(transaction, has_job_escaped));
   } else {
     // After a failure, the mount repeats it when the directory is closed.
     std::ignore = Abort(transaction);

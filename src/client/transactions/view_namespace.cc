@@ -8,64 +8,67 @@
 
 #include <cerrno>
 #include <filesystem>
-#include <fstream>
 #include <vector>
 
 #include "client/jobs/job_tag.h"
+#include "client/jobs/mount_table.h"
+#include "client/jobs/user_namespace.h"
 #include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
 
-Status WriteProcessFile(std::string_view name, const std::string& text) {
-  const std::string path = fmt::format("/proc/self/{}", name);
-  if (std::ofstream(path) << text << std::flush) return {};
-  return MakeSystemError(errno, fmt::format("cannot write {}", path));
-}
-
-// The process keeps its ids, and the capabilities that it gains end with the next execve.
-Status EnterUserNamespace() {
-  const uid_t user_id = geteuid();
-  const gid_t group_id = getegid();
-  if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return MakeSystemError(errno, "cannot create a user namespace");
-  ROWAN_RETURN_IF_ERROR(WriteProcessFile("setgroups", "deny"));
-  ROWAN_RETURN_IF_ERROR(WriteProcessFile("uid_map", fmt::format("{0} {0} 1", user_id)));
-  return WriteProcessFile("gid_map", fmt::format("{0} {0} 1", group_id));
-}
-
-Status CoverDirectory(const std::string& view_path, const std::string& directory) {
-  if (unshare(CLONE_NEWNS) != 0) ROWAN_RETURN_IF_ERROR(EnterUserNamespace());
-  // As slaves, the mounts do not pass the cover on to the host.
-  if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
-      mount(view_path.c_str(), directory.c_str(), nullptr, MS_BIND, nullptr) != 0) {
-    return MakeSystemError(errno, "cannot bind-mount");
+Status EnterMountNamespace() {
+  if (unshare(CLONE_NEWNS) != 0) {
+    ROWAN_RETURN_IF_ERROR(EnterUserNamespace());
+    if (unshare(CLONE_NEWNS) != 0) return MakeSystemError(errno, "cannot create a mount namespace");
   }
-  return {};
+  // As slaves, the mounts do not pass the cover on to the host.
+  return mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0
+             ? Status()
+             : MakeSystemError(errno, "cannot change the propagation of mounts");
+}
+
+// `descriptor` belongs to the previous namespace, and so cannot be a mount point in this one.
+Status CoverDirectory(const std::string& view_path, const std::string& directory, int descriptor) {
+  const FileDescriptor target = OpenPath(directory);
+  const std::string target_path = FormatDescriptorPath(target.get());
+  if (std::error_code error; !std::filesystem::equivalent(target_path, FormatDescriptorPath(descriptor), error)) {
+    return MakeError(ErrorCode::kConflict, "{:?} was moved or removed while the transaction began", directory);
+  }
+  if (mount(view_path.c_str(), target_path.c_str(), nullptr, MS_BIND, nullptr) == 0) return {};
+  return MakeSystemError(errno, fmt::format("cannot bind-mount the transaction at {:?}", directory));
 }
 
 }  // namespace
 
-Status EnterViewNamespace(const std::string& view_path, const std::string& directory) {
+uint32_t GetViewJobTag(uint32_t assigned_tag, std::string_view view_name) {
+  return assigned_tag != 0 ? assigned_tag : ComputeJobTag(view_name);
+}
+
+Status EnterViewNamespace(const std::string& view_path, const std::string& directory, int descriptor,
+                          uint32_t job_tag) {
   std::error_code error;
   const std::string working_directory = std::filesystem::current_path(error);
   if (error) return MakeSystemError(error.value(), "cannot find the working directory");
-  if (const Status status = CoverDirectory(view_path, directory); !status.ok()) {
+  if (const Status status = EnterMountNamespace(); !status.ok()) {
     return MakeError(status.code,
                      "cannot show the transaction at {:?}: {}; run as root, allow user namespaces, or use `rowan "
                      "transaction begin`",
                      directory, status);
   }
+  ROWAN_RETURN_IF_ERROR(CoverDirectory(view_path, directory, descriptor));
   if ((working_directory + "/").starts_with(directory + "/") && chdir(working_directory.c_str()) != 0) {
     return MakeSystemError(errno, fmt::format("cannot enter {:?} in the transaction", working_directory));
   }
-  ROWAN_RETURN_IF_ERROR(AddJobTag(ComputeJobTag(std::filesystem::path(view_path).filename().native())));
+  ROWAN_RETURN_IF_ERROR(AddJobTag(job_tag));
   // The mount learns the path's entries from this walk, and not from that of a container, whose mount table differs.
   return access(directory.c_str(), F_OK) == 0 ? Status()
                                               : MakeSystemError(errno, fmt::format("cannot reach {:?}", directory));
 }
 
-bool IsOutsideView(pid_t thread_id, std::string_view view_name, std::string_view directory) {
-  if (!HasJobTag(thread_id, ComputeJobTag(view_name), /*checks_timer_slack=*/false)) return false;
+bool IsOutsideView(pid_t thread_id, uint32_t job_tag, std::string_view view_name, std::string_view directory) {
+  if (!HasJobTag(thread_id, job_tag, /*checks_timer_slack=*/false)) return false;
   const std::string mount_point =
       absl::StrReplaceAll(std::string(directory), {{" ", "\\040"}, {"\t", "\\011"}, {"\n", "\\012"}, {"\\", "\\134"}});
   const std::string mount_table = ReadProcessFile(thread_id, "mountinfo");

@@ -13,12 +13,16 @@
 
 namespace rowan {
 
-// Moves the calling process, which has one thread, to a namespace in which `directory` shows `view_path`, also if its
-// working directory is at or below it. Without CAP_SYS_ADMIN it enters a user namespace too. Both paths are canonical.
-Status EnterViewNamespace(const std::string& view_path, const std::string& directory);
+// The tag of the processes of a job. `assigned_tag` is the mount's choice, or 0 if a program of 0.5 has begun the job.
+uint32_t GetViewJobTag(uint32_t assigned_tag, std::string_view view_name);
 
-// Whether the thread descends from a process that has entered the view `view_name` at `directory`, and that path no
-// longer leads to the view.
-bool IsOutsideView(pid_t thread_id, std::string_view view_name, std::string_view directory);
+// Moves the calling process, which has one thread, to a namespace in which `directory` shows `view_path`, also if its
+// working directory is at or below it. Without CAP_SYS_ADMIN it enters a user namespace too. Both paths are absolute,
+// and have no symlink. It fails if `directory` no longer leads to the open directory `descriptor`.
+Status EnterViewNamespace(const std::string& view_path, const std::string& directory, int descriptor, uint32_t job_tag);
+
+// Whether the thread descends from a process that has entered the view `view_name` at `directory` with `job_tag`, and
+// that path no longer leads to the view.
+bool IsOutsideView(pid_t thread_id, uint32_t job_tag, std::string_view view_name, std::string_view directory);
 
 }  // namespace rowan

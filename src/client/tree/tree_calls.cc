@@ -40,6 +40,9 @@ Status SetCopySource(const VolumeInfo& volume, const CopySource& source, CopyTre
     return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is not volume {:?}, and only one volume can share data",
                      base.volume_name, volume.name);
   }
+  if (GetBranchTag(base.inode)) {
+    return MakeError(ErrorCode::kNotSupported, "a tree cannot be copied in a transaction; use cp");
+  }
   copy.source_directory = base.inode ? base.inode : GetGrantedRoot(volume);
   ROWAN_ASSIGN_OR_RETURN(copy.source_path, base.inode ? SplitPath(source.path) : SplitGrantedPath(volume, source.path));
   return {};
@@ -64,7 +67,7 @@ Task<Result<TreeReply>> Execute(VolumeClient& client, TreeCaller caller, InodeId
     co_return MakeError(ErrorCode::kNotPermitted, "the name {:?} is reserved for a transaction", call.name);
   }
   const CopySource& source = call.source;
-  CopyTree copy{.directory = directory, .name = call.name, .search_root = caller.mounted_directory};
+  CopyTree copy{.directory = directory, .name = call.name, .search_root = caller.search_root};
   ROWAN_CO_RETURN_IF_ERROR(SetCopySource(client.volume(), source, copy));
   if (!source.snapshot_name.empty()) {
     const ListSnapshotsQuery query{.name = source.snapshot_name};

@@ -15,8 +15,9 @@ struct TreeCaller {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   std::vector<uint32_t> supplementary_group_ids;
-  bool is_squashed = false;   // The user is root on a host whose root is squashed, and the ids are nobody's.
-  InodeId mounted_directory;  // Set in a mount, whose users reach nothing outside it.
+  bool is_squashed = false;  // The user is root on a host whose root is squashed, and the ids are nobody's.
+  // Set in a mount: a directory that the caller has opened. The source of a copy must be at or below it.
+  InodeId search_root;
 };
 
 struct GetUsageCall {
@@ -39,6 +40,9 @@ struct TreeDirectoryId {
   VolumeId volume;
   InodeId inode;
   std::string volume_name;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  uint64_t token = 0;  // From a mount: proves to one CopyCall that the caller has opened this directory.
 };
 
 struct IdentifyCall {
@@ -54,6 +58,9 @@ struct RemoveCall {
 
   std::string name;
   TreeDirectoryId root;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  std::optional<uint32_t> descriptor;  // In a mount: that of the ioctl.
 };
 
 struct CopySource {
@@ -68,6 +75,9 @@ struct CopyCall {
 
   CopySource source;
   std::string name;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  uint64_t search_root_token = 0;  // In a mount: the token of `source.base`, or of a directory above it.
 };
 
 struct GetJobCall {

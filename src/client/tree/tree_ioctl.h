@@ -9,10 +9,6 @@ namespace rowan {
 // Its buffer has an encoded TreeCall, and then an encoded TreeOutcome.
 inline constexpr unsigned kTreeIoctl = _IOWR('r', 0xa3, TransactionBuffer);
 
-// The kernel checks a read-only bind mount for the removal of an xattr, but not for an ioctl. So a thread removes this
-// one from the directory before each call that changes the volume. The mount notes that, and answers ENODATA.
-inline constexpr const char* kWriteProbeXattrName = "system.rowan.write_probe";
-
 struct TreeOutcome {
   ErrorCode error_code = ErrorCode::kOk;
   std::string error_message;

@@ -43,6 +43,14 @@ struct EntryName {
   InodeId directory_inode;  // Set if the name may be that of a working directory.
 };
 
+// The directory of an ioctl.
+struct CallerDirectory {
+  uint64_t node = 0;
+  uint64_t usual_node = 0;  // Differs from `node` for an alias.
+  // The caller's claim, which may be false.
+  std::optional<uint32_t> descriptor;
+};
+
 enum class ExitKind : uint8_t {
   kOther,  // Also for a running thread, and for the usual end of a pipeline's stage or of a pool's forked worker.
   kSuccessful,
@@ -94,6 +102,8 @@ class CallerInspector {
   virtual bool AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) = 0;
   // The setting fs.protected_SUBJECT, or its strictest level if that is unknown.
   virtual int GetProtectionLevel(std::string_view subject) = 0;
+  // As ListSubmounts, for the thread's descriptor of `directory`. It fails unless it can prove the list complete.
+  virtual Result<std::vector<std::string>> FindSubmounts(pid_t thread_id, const CallerDirectory& directory) = 0;
   // Its soft RLIMIT_FSIZE. UINT64_MAX if it has none, or that is unknown.
   virtual uint64_t FindFileSizeLimit(pid_t thread_id) = 0;
 

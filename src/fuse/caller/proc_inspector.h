@@ -37,6 +37,7 @@ class ProcInspector final : public CallerInspector {
   std::optional<CallerCredentials> FindCredentials(pid_t thread_id) override;
   bool AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) override;
   int GetProtectionLevel(std::string_view subject) override;
+  Result<std::vector<std::string>> FindSubmounts(pid_t thread_id, const CallerDirectory& directory) override;
   uint64_t FindFileSizeLimit(pid_t thread_id) override;
   std::optional<ThreadActivity> FindActivity(pid_t thread_id) override { return ReadThreadActivity(thread_id); }
   WaitState FindWaitState(pid_t thread_id) override;

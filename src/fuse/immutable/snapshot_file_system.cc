@@ -27,7 +27,17 @@ Key MakeTreeKey(const Key& list_key, const SnapshotInfo& snapshot) {
 
 Task<Result<std::vector<SnapshotInfo>>> FetchSnapshots(ServerPool& pool, Key list_key, ListSnapshotsQuery query) {
   ViewReader reader(pool, {VolumeId(list_key[1])});
-  co_return co_await reader.RunQuery(std::move(query));
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<SnapshotInfo> snapshots, co_await reader.RunQuery(std::move(query)));
+  const BranchTag tag = GetBranchTag(InodeId(list_key[2]));
+  if (!tag) co_return snapshots;
+  // A view has the permissions of its base, which say nothing about who may read what was written later.
+  ROWAN_CO_ASSIGN_OR_RETURN(const TransactionList list, co_await reader.RunQuery(ListTransactionsQuery()));
+  const auto transaction =
+      std::ranges::find(list.transactions, tag, [](const TransactionInfo& open) { return GetBranchTag(open.root); });
+  if (transaction == list.transactions.end()) co_return MakeError(ErrorCode::kStale);
+  std::erase_if(snapshots,
+                [&](const SnapshotInfo& snapshot) { return snapshot.version.value() > transaction->id.value(); });
+  co_return snapshots;
 }
 
 // kNotFound if the list's directory is not in `snapshot`. That of a transaction stands for its original.

@@ -6,7 +6,6 @@
 
 #include "client/transactions/view_name.h"
 #include "fuse/device/handle_lookup.h"
-#include "fuse/live/tree_call_handler.h"
 
 namespace rowan {
 namespace {
@@ -76,7 +75,9 @@ void RoutingFileSystem::ForwardLookup(fuse_req_t request, fuse_ino_t directory, 
   if (const VolumeTable::Volume* const volume = NodeMap::IsViewNode(node) ? nullptr : self.FindVolume(node)) {
     VolumeTransactions& transactions = *volume->attachment.transactions;
     if (const std::optional<TransactionId> id = ParseViewName(name)) {
-      handler = transactions.LookUpView(request, InodeId(directory), *id, std::move(handler));
+      // The root of a volume that is not attached defers a lookup, so the owner is a LiveFileSystem.
+      handler = transactions.LookUpView(request, InodeId(directory), *id, std::move(handler),
+                                        static_cast<LiveFileSystem*>(owner)->moved_directories_);
     } else if (transactions.IsCoveredName(name)) {
       handler = transactions.LookUpCoveredName(request, MakePathLookup(InodeId(directory), name), std::move(handler));
     }
@@ -94,14 +95,39 @@ void RoutingFileSystem::ForwardIoctl(fuse_req_t request, fuse_ino_t node, unsign
   RoutingFileSystem& self = FromRequest(request);
   TransactionBuffer buffer;
   std::memcpy(&buffer, input, sizeof(buffer));
-  if (command == kTreeIoctl) return self.StartTreeCall(request, node, buffer);
-  const VolumeTable::Volume* const volume = self.FindVolume(node);
-  if (self.SelectOwner(request, node, Use::kDataChange) == nullptr) return;
-  self.connection_.StartHandler(request, RequestKind::kMutation,
-                                volume->attachment.transactions->AnswerCall(request, InodeId(node), file->fh, buffer));
+  command == kTreeIoctl ? self.StartTreeCall(request, node, file->fh, buffer)
+                        : self.StartTransactionCall(request, node, file->fh, buffer);
 }
 
-void RoutingFileSystem::StartTreeCall(fuse_req_t request, fuse_ino_t node, const TransactionBuffer& buffer) {
+bool RoutingFileSystem::CheckWriteProbe(fuse_req_t request, const VolumeTable::Volume& volume, fuse_ino_t node,
+                                        uint64_t handle) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const fuse_ino_t* const probed_node = write_probes_.Find(thread_id);
+  const bool is_probed = probed_node != nullptr && *probed_node == node;
+  write_probes_.Erase(thread_id);
+  // The begin of a `transaction run` has checked its handle.
+  if (is_probed || volume.attachment.client->mutation_journal().HasInheritedMutation() ||
+      volume.attachment.transactions->IsJobHandle(handle)) {
+    return true;
+  }
+  fuse_reply_err(request, EROFS);
+  return false;
+}
+
+void RoutingFileSystem::StartTransactionCall(fuse_req_t request, fuse_ino_t node, uint64_t handle,
+                                             const TransactionBuffer& buffer) {
+  const VolumeTable::Volume* const volume = FindVolume(node);
+  fuse_ino_t directory = node;
+  if (SelectOwner(request, directory, Use::kDataChange) == nullptr) return;
+  VolumeTransactions& transactions = *volume->attachment.transactions;
+  if (transactions.RefuseOldCommand(request, handle, buffer)) return;
+  if (!CheckWriteProbe(request, *volume, node, handle)) return;
+  connection_.StartHandler(request, RequestKind::kMutation,
+                           transactions.AnswerCall(request, {InodeId(directory), node, handle}, buffer));
+}
+
+void RoutingFileSystem::StartTreeCall(fuse_req_t request, fuse_ino_t node, uint64_t handle,
+                                      const TransactionBuffer& buffer) {
   Result<TreeCall> call = DecodeBuffer<TreeCall>(buffer);
   const VolumeTable::Volume* const volume = FindVolume(node);
   if (!call.ok() || volume == nullptr) {
@@ -109,17 +135,15 @@ void RoutingFileSystem::StartTreeCall(fuse_req_t request, fuse_ino_t node, const
     return;
   }
   const bool is_change = ChangesVolume(*call);
-  const pid_t thread_id = fuse_req_ctx(request)->pid;
-  const fuse_ino_t* const probed_node = write_probes_.Find(thread_id);
-  if (is_change && (probed_node == nullptr || *probed_node != node)) {
-    fuse_reply_err(request, EROFS);
-    return;
-  }
-  if (SelectOwner(request, node, is_change ? Use::kChange : Use::kRead) == nullptr) return;
-  write_probes_.Erase(thread_id);
+  fuse_ino_t directory = node;
+  if (SelectOwner(request, directory, is_change ? Use::kChange : Use::kRead) == nullptr) return;
+  if (is_change && !CheckWriteProbe(request, *volume, node, handle)) return;
+  const TreeCallHandler::Target target{*volume->attachment.client,
+                                       volume->state.mounted_directory,
+                                       InodeId(directory),
+                                       {node, volume->GetNodeMap().GetNode(InodeId(directory))}};
   connection_.StartHandler(request, is_change ? RequestKind::kMutation : RequestKind::kQuery,
-                           AnswerTreeCall(request, connection_.inspector(), *volume->attachment.client,
-                                          volume->state.mounted_directory, InodeId(node), *std::move(call)));
+                           tree_calls_.AnswerCall(request, target, *std::move(call)));
 }
 
 void RoutingFileSystem::ForwardAttributeChange(fuse_req_t request, fuse_ino_t node, struct stat* values, int mask,

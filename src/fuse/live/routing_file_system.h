@@ -9,6 +9,7 @@
 #include "base/lru_cache.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "fuse/live/deferred_calls.h"
+#include "fuse/live/tree_call_handler.h"
 #include "fuse/live/volume_list_file_system.h"
 
 namespace rowan {
@@ -66,7 +67,11 @@ class RoutingFileSystem final : public MountedFileSystem {
                                          Task<Status> handler);
   static void AddIrregularOperations(fuse_lowlevel_ops& operations);
 
-  void StartTreeCall(fuse_req_t request, fuse_ino_t node, const TransactionBuffer& buffer);
+  void StartTreeCall(fuse_req_t request, fuse_ino_t node, uint64_t handle, const TransactionBuffer& buffer);
+  void StartTransactionCall(fuse_req_t request, fuse_ino_t node, uint64_t handle, const TransactionBuffer& buffer);
+  // Whether the kernel has shown that the caller of a changing ioctl has the directory `node` of the attached `volume`
+  // in a writable mount. Otherwise it refuses the request. See kWriteProbeXattrName.
+  bool CheckWriteProbe(fuse_req_t request, const VolumeTable::Volume& volume, fuse_ino_t node, uint64_t handle);
   // Null unless `node` is of a live volume.
   VolumeTable::Volume* FindVolume(fuse_ino_t node);
   // Null if the request has been refused or deferred. It converts `node` to the owner's name for it.
@@ -89,6 +94,7 @@ class RoutingFileSystem final : public MountedFileSystem {
   VolumeTable volumes_;
   VolumeListFileSystem volume_list_;
   DeferredCalls deferred_calls_{connection_};
+  TreeCallHandler tree_calls_{connection_.runtime(), connection_.inspector()};
   LruCache<pid_t, fuse_ino_t> write_probes_{/*capacity=*/1024};  // See kWriteProbeXattrName.
 };
 

@@ -1,12 +1,41 @@
+// Answers kTreeIoctl. A call has only the authority of the directories that the kernel has opened for its caller: that
+// of the ioctl, and for the source of a copy the one whose IdentifyCall has returned the call's token.
 #pragma once
 
+#include "base/lru_cache.h"
 #include "client/tree/tree_ioctl.h"
 #include "fuse/caller/caller.h"
 
 namespace rowan {
 
-// The handler of a kTreeIoctl on the open `directory`.
-Task<Status> AnswerTreeCall(fuse_req_t request, CallerInspector& inspector, VolumeClient& client,
-                            InodeId mounted_directory, InodeId directory, TreeCall call);
+class TreeCallHandler {
+ public:
+  struct Target {
+    VolumeClient& client;
+    InodeId mounted_directory;
+    InodeId directory;
+    CallerDirectory opened;
+  };
+
+  TreeCallHandler(Runtime& runtime, CallerInspector& inspector) : runtime_(runtime), inspector_(inspector) {}
+
+  Task<Status> AnswerCall(fuse_req_t request, Target target, TreeCall call);
+
+ private:
+  struct IdentifiedDirectory {
+    VolumeId volume;
+    InodeId inode;
+    TimePoint time;
+  };
+
+  Task<Result<TreeReply>> ExecuteCall(fuse_req_t request, Target target, TreeCall call);
+  Result<uint64_t> IssueToken(const TreeDirectoryId& directory);
+  // The directory of `token`, which is valid once. kStale if it is unknown, or of another volume.
+  Result<InodeId> RedeemToken(uint64_t token, VolumeId volume);
+
+  Runtime& runtime_;
+  CallerInspector& inspector_;
+  LruCache<uint64_t, IdentifiedDirectory> directories_{/*capacity=*/1024};  // By token.
+};
 
 }  // namespace rowan

@@ -42,6 +42,8 @@ Result<ViewTable::View*> ViewTable::AddView(RetainedView state, TimePoint now) {
     if (state.job_handle != 0) {
       view->state.job_handle = state.job_handle;
       view->state.covered_path = state.covered_path;
+      view->state.job_tag = state.job_tag;
+      view->state.followed_symlinks = state.followed_symlinks;
       view->Store();
       job_slots_.insert(view->state.slot);
     }
@@ -68,7 +70,8 @@ void ViewTable::RemoveForgottenViews(TimePoint now) {
     const RetainedView& state = entry.second.state;
     if (state.job_handle != 0 || (state.is_kept && !state.has_ended) ||
         now < entry.second.last_use_time + kMinViewLifetime ||
-        is_node_cached_(NodeMap::GetViewNode(state.slot, state.root))) {
+        is_node_cached_(NodeMap::GetViewNode(state.slot, state.root)) ||
+        is_node_cached_(NodeMap(state.volume_index, kRootInode, this).GetAliasNode(state.root, /*sequence=*/0))) {
       return false;
     }
     slots_by_id_.erase({state.volume_index, state.id});

@@ -14,6 +14,7 @@
 
 #include "base/units.h"
 #include "client/state/retained_memory.h"
+#include "client/transactions/mount_protocol.h"
 #include "rpc/schema/file_types.h"
 #include "rpc/schema/transaction.h"
 
@@ -34,6 +35,11 @@ class ViewTable {
     std::string covered_path;
     bool has_job_escaped = false;  // A request has been refused, because that path no longer led to the view.
     bool is_kept = false;          // The job's commit has failed, so the transaction must outlive the session.
+
+    static constexpr size_t kBaseFieldCount = 11;
+    // Likewise of a `transaction run`, as in mount_protocol.h.
+    uint32_t job_tag = 0;
+    std::vector<FollowedSymlink> followed_symlinks;
   };
 
   struct View {

@@ -6,6 +6,8 @@
 
 #include "base/log.h"
 #include "client/jobs/job_tag.h"
+#include "client/jobs/submounts.h"
+#include "client/read/granted_paths.h"
 #include "client/transactions/transaction_client.h"
 #include "client/transactions/view_name.h"
 #include "client/transactions/view_namespace.h"
@@ -29,7 +31,20 @@ bool IsOpen(const TransactionInfo& transaction) {
 }
 
 bool IsOnCoveredPath(const ViewTable::View& view, std::string_view name) {
-  return (view.state.covered_path + "/").find(fmt::format("/{}/", name)) != std::string::npos;
+  return (view.state.covered_path + "/").find(fmt::format("/{}/", name)) != std::string::npos ||
+         std::ranges::count(view.state.followed_symlinks, name, &FollowedSymlink::name) > 0;
+}
+
+uint32_t GetJobTag(const ViewTable::View& view) {
+  return GetViewJobTag(view.state.job_tag, FormatViewName(view.state.id));
+}
+
+void SendReply(fuse_req_t request, const Status& status, TransactionReply reply) {
+  reply.error_code = status.code;
+  reply.error_message =
+      status.message.size() <= kMaxErrorBytes ? status.message : status.message.substr(0, kMaxErrorBytes) + "...";
+  const TransactionBuffer buffer = EncodeBuffer(reply);
+  fuse_reply_ioctl(request, 0, &buffer, sizeof(buffer));
 }
 
 }  // namespace
@@ -55,7 +70,10 @@ bool VolumeTransactions::MayUse(fuse_req_t request, uint32_t owner_id) {
 
 bool VolumeTransactions::MayUseLiveVolume(fuse_req_t request) {
   for (ViewTable::View* view : views_.ListJobViews(volume_index_)) {
-    if (!IsOutsideView(fuse_req_ctx(request)->pid, FormatViewName(view->state.id), view->state.covered_path)) continue;
+    if (!IsOutsideView(fuse_req_ctx(request)->pid, GetJobTag(*view), FormatViewName(view->state.id),
+                       view->state.covered_path)) {
+      continue;
+    }
     view->state.has_job_escaped = true;
     view->Store();
     return false;
@@ -73,16 +91,21 @@ bool VolumeTransactions::IsCoveredName(std::string_view name) {
 Task<Status> VolumeTransactions::LookUpCoveredName(fuse_req_t request, LookupQuery lookup, Task<Status> live_lookup) {
   std::vector<TransactionId> job_ids;
   for (const ViewTable::View* view : views_.ListJobViews(volume_index_)) {
-    const uint32_t job_tag = ComputeJobTag(FormatViewName(view->state.id));
     if (IsOnCoveredPath(*view, lookup.name) &&
-        HasJobTag(fuse_req_ctx(request)->pid, job_tag, /*checks_timer_slack=*/false)) {
+        HasJobTag(fuse_req_ctx(request)->pid, GetJobTag(*view), /*checks_timer_slack=*/false)) {
       job_ids.push_back(view->state.id);
     }
   }
   if (job_ids.empty()) co_return co_await live_lookup;
   const Result<Attributes> found = co_await client_.reader().RunQuery(lookup);
   for (const TransactionId id : job_ids) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_retargeted, co_await IsRetargeted(id, lookup, found));
     ViewTable::View* const view = FindView(id);
+    if (view != nullptr && is_retargeted) {
+      view->state.has_job_escaped = true;
+      view->Store();
+      co_return MakeError(ErrorCode::kStale);
+    }
     if (view == nullptr || !found.ok()) continue;
     InodeId& known_inode = view->path_entries[{lookup.directory, lookup.name}];
     if (known_inode != found->inode && !MayUseLiveVolume(request)) co_return MakeError(ErrorCode::kStale);
@@ -92,18 +115,68 @@ Task<Status> VolumeTransactions::LookUpCoveredName(fuse_req_t request, LookupQue
   co_return status.ok() || MayUseLiveVolume(request) ? status : MakeError(ErrorCode::kStale);
 }
 
+Task<Result<bool>> VolumeTransactions::IsRetargeted(TransactionId id, LookupQuery lookup, Result<Attributes> found) {
+  const ViewTable::View* const view = FindView(id);
+  if (view == nullptr) co_return false;
+  const auto symlink = std::ranges::find_if(view->state.followed_symlinks, [&](const FollowedSymlink& followed) {
+    return followed.name == lookup.name && followed.directory_node == GetNodeMap().GetNode(lookup.directory);
+  });
+  if (symlink == view->state.followed_symlinks.end()) co_return false;
+  const std::string expected_target = symlink->target;
+  if (found.code() != ErrorCode::kNotFound) ROWAN_CO_RETURN_IF_ERROR(found);
+  if (!found.ok() || !S_ISLNK(found->mode)) co_return true;
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string target,
+                            co_await client_.reader().RunQuery(ReadSymlinkQuery{found->inode}));
+  co_return target != expected_target;
+}
+
+Task<Result<InodeId>> VolumeTransactions::FindParent(InodeId directory) {
+  const auto page = co_await client_.reader().RunQuery(ReadDirectoryQuery{directory, 0, /*max_entry_count=*/1});
+  if (IsRetryable(page.code())) co_return page.status();
+  co_return page.ok() && directory != kRootInode ? page->parent : InodeId();
+}
+
+Task<Result<bool>> VolumeTransactions::IsInMountedDirectory(InodeId directory) {
+  while (directory && directory != mounted_directory_) {
+    ROWAN_CO_ASSIGN_OR_RETURN(directory, co_await FindParent(directory));
+  }
+  co_return directory == mounted_directory_;
+}
+
+Task<Result<bool>> VolumeTransactions::ShowsView(InodeId directory, TransactionInfo transaction) {
+  const InodeId original = RemoveBranchTag(transaction.root);
+  if (directory == original) co_return true;
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId parent, co_await FindParent(original));
+  if (directory == parent) co_return true;
+
+  // The path that `begin` has printed stays valid after a move of the transaction's directory. After a removal, whose
+  // conflict must keep the changes reachable, the last existing directory of that path shows the view.
+  Result<std::vector<std::string>> names = SplitGrantedPath(client_.volume(), transaction.path);
+  if (!names.ok() || names->empty()) co_return false;
+  names->pop_back();
+  InodeId last_directory = GetGrantedRoot(client_.volume());
+  for (const std::string& name : *names) {
+    const Result<Attributes> found = co_await client_.reader().RunQuery(LookupQuery{last_directory, name});
+    if (IsRetryable(found.code())) co_return found.status();
+    if (found.ok() && S_ISDIR(found->mode)) {
+      last_directory = found->inode;
+      continue;
+    }
+    if (directory != last_directory) co_return false;
+    const Result<Attributes> attributes = co_await client_.reader().RunQuery(GetAttributesQuery{original});
+    if (IsRetryable(attributes.code())) co_return attributes.status();
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_reachable, co_await IsInMountedDirectory(original));
+    co_return !is_reachable || !attributes.ok() || attributes->link_count == 0;
+  }
+  co_return directory == last_directory;
+}
+
 Task<Result<TransactionInfo>> VolumeTransactions::FindMountedTransaction(TransactionId id) {
   ROWAN_CO_ASSIGN_OR_RETURN(const TransactionInfo transaction, co_await FindTransaction(client_, id));
   if (mounted_directory_ == kRootInode || FindView(id) != nullptr) co_return transaction;
-  for (InodeId directory = RemoveBranchTag(transaction.root); directory != mounted_directory_;) {
-    const auto page = co_await client_.reader().RunQuery(ReadDirectoryQuery{directory, 0, /*max_entry_count=*/1});
-    if (IsRetryable(page.code())) co_return page.status();
-    if (!page.ok() || !page->parent || directory == kRootInode) {
-      co_return MakeError(ErrorCode::kNotFound, "transaction {} does not exist in the mounted directory", id);
-    }
-    directory = page->parent;
-  }
-  co_return transaction;
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_mounted, co_await IsInMountedDirectory(RemoveBranchTag(transaction.root)));
+  if (is_mounted) co_return transaction;
+  co_return MakeError(ErrorCode::kNotFound, "transaction {} does not exist in the mounted directory", id);
 }
 
 void VolumeTransactions::RecordEnd(TransactionId id) {
@@ -133,7 +206,15 @@ Task<Status> VolumeTransactions::RefreshView(TransactionId id) {
 }
 
 Task<Status> VolumeTransactions::LookUpView(fuse_req_t request, InodeId directory, TransactionId id,
-                                            Task<Status> live_lookup) {
+                                            Task<Status> live_lookup, MovedDirectories& moved_directories) {
+  const bool is_in_alias = connection_.GetCurrentNode() != GetNodeMap().GetNode(directory);
+  if (const ViewTable::View* const view = FindView(id); view == nullptr || view->state.parent != directory) {
+    const Result<TransactionInfo> transaction = co_await FindTransaction(client_, id);
+    if (transaction.code() == ErrorCode::kNotFound) co_return co_await live_lookup;
+    ROWAN_CO_RETURN_IF_ERROR(transaction);
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_shown, co_await ShowsView(directory, *transaction));
+    if (!is_shown) co_return co_await live_lookup;
+  }
   const Status status = co_await RefreshView(id);
   if (status.code == ErrorCode::kNotFound) co_return co_await live_lookup;
   ROWAN_CO_RETURN_IF_ERROR(status);
@@ -145,29 +226,49 @@ Task<Status> VolumeTransactions::LookUpView(fuse_req_t request, InodeId director
     view.Store();
   }
   view.last_use_time = runtime_.Now();
-  co_return ReplyEntry(request,
-                       MakeEntry(*view.root_attributes, NodeMap::GetViewNode(view.state.slot, view.state.root), 0));
+  const Attributes root = *view.root_attributes;
+  // The kernel cannot move the view's entry here while any rename between directories runs.
+  if (co_await moved_directories.NeedsAlias(fuse_req_ctx(request)->pid, directory, is_in_alias, FormatViewName(id),
+                                            root.inode)) {
+    co_return ReplyEntry(request, moved_directories.MakeAliasEntry(GetNodeMap(), directory, is_in_alias, root));
+  }
+  co_return ReplyEntry(request, MakeEntry(root, GetNodeMap().GetNode(root.inode), 0));
 }
 
-Task<Status> VolumeTransactions::AnswerCall(fuse_req_t request, InodeId directory, uint64_t handle,
-                                            TransactionBuffer buffer) {
+bool VolumeTransactions::IsJobHandle(uint64_t handle) {
+  return std::ranges::any_of(views_.ListJobViews(volume_index_),
+                             [&](const ViewTable::View* view) { return view->state.job_handle == handle; });
+}
+
+bool VolumeTransactions::RefuseOldCommand(fuse_req_t request, uint64_t handle, const TransactionBuffer& buffer) {
+  const Result<TransactionCall> call = DecodeBuffer<TransactionCall>(buffer);
+  if (!call.ok() || call->descriptor || IsJobHandle(handle) || client_.mutation_journal().HasInheritedMutation()) {
+    return false;
+  }
+  SendReply(request, MakeError(ErrorCode::kNotSupported, "the `rowan` command is older than the mount; upgrade it"),
+            {});
+  return true;
+}
+
+Task<Status> VolumeTransactions::AnswerCall(fuse_req_t request, OpenDirectory directory, TransactionBuffer buffer) {
   ROWAN_CO_ASSIGN_OR_RETURN(const TransactionCall call, DecodeBuffer<TransactionCall>(buffer));
   TransactionReply reply;
-  const Status status =
-      co_await (call.action == TransactionAction::kBegin ? Begin(request, directory, handle, call.covered_path, reply)
-                                                         : End(request, call, reply));
-  reply.error_code = status.code;
-  reply.error_message =
-      status.message.size() <= kMaxErrorBytes ? status.message : status.message.substr(0, kMaxErrorBytes) + "...";
-  buffer = EncodeBuffer(reply);
-  fuse_reply_ioctl(request, 0, &buffer, sizeof(buffer));
+  const Status status = co_await (call.action == TransactionAction::kBegin ? Begin(request, directory, call, reply)
+                                                                           : End(request, directory, call, reply));
+  SendReply(request, status, std::move(reply));
   co_return Status{};
 }
 
-Task<Status> VolumeTransactions::Begin(fuse_req_t request, InodeId directory, uint64_t handle, std::string covered_path,
+Result<std::vector<std::string>> VolumeTransactions::FindSubmounts(fuse_req_t request, OpenDirectory directory,
+                                                                   const TransactionCall& call) {
+  return connection_.inspector().FindSubmounts(
+      fuse_req_ctx(request)->pid, {directory.node, GetNodeMap().GetNode(directory.inode), call.descriptor});
+}
+
+Task<Status> VolumeTransactions::Begin(fuse_req_t request, OpenDirectory directory, TransactionCall call,
                                        TransactionReply& reply) {
-  if (GetBranchTag(directory)) co_return MakeError(ErrorCode::kInvalidArgument, "it is already in a transaction");
-  const bool is_for_job = !covered_path.empty();
+  if (GetBranchTag(directory.inode)) co_return MakeError(ErrorCode::kInvalidArgument, "it is already in a transaction");
+  const bool is_for_job = !call.covered_path.empty();
   ++begin_count_;
   const absl::Cleanup finish = [&] {
     --begin_count_;
@@ -176,27 +277,65 @@ Task<Status> VolumeTransactions::Begin(fuse_req_t request, InodeId directory, ui
   };
   Caller caller = GetCaller(request);
   if (!client_.mutation_journal().HasInheritedMutation()) {
+    // A view has no submounts, so it would show, and let the caller change, what they cover.
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto submounts, FindSubmounts(request, directory, call));
+    ROWAN_CO_RETURN_IF_ERROR(CheckNoSubmount(submounts));
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                              co_await client_.reader().RunQuery(GetAttributesQuery{directory, true}));
+                              co_await client_.reader().RunQuery(GetAttributesQuery{directory.inode, true}));
     const Status permission = co_await CheckPermissionBits(client_.reader(), caller, attributes, S_IWOTH | S_IXOTH);
     if (permission.code == ErrorCode::kPermissionDenied) co_return MakeSystemError(EACCES, "it is not writable");
     ROWAN_CO_RETURN_IF_ERROR(permission);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const BegunTransaction transaction,
-                            co_await BeginOnVolume(client_, {directory, caller.user_id(), is_for_job}));
-  ROWAN_CO_ASSIGN_OR_RETURN(const ViewTable::View* const view, views_.AddView({.volume_index = volume_index_,
-                                                                               .id = transaction.id,
-                                                                               .root = transaction.root,
-                                                                               .user_id = caller.user_id(),
-                                                                               .job_handle = is_for_job ? handle : 0,
-                                                                               .covered_path = std::move(covered_path)},
-                                                                              runtime_.Now()));
+                            co_await BeginOnVolume(client_, {directory.inode, caller.user_id(), is_for_job}));
+  ViewTable::RetainedView state{
+      .volume_index = volume_index_, .id = transaction.id, .root = transaction.root, .user_id = caller.user_id()};
+  if (is_for_job) {
+    state.job_handle = directory.handle;
+    state.covered_path = std::move(call.covered_path);
+    state.followed_symlinks = std::move(call.followed_symlinks);
+    // Transactions of different volumes can have the same number.
+    if (call.descriptor) state.job_tag = ComputeJobTag(std::to_string(runtime_.GetRandom()));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const ViewTable::View* const view, views_.AddView(std::move(state), runtime_.Now()));
+  reply.job_tag = view->state.job_tag;
   reply.view_name = FormatViewName(transaction.id);
   reply.view_node = NodeMap::GetViewNode(view->state.slot, view->state.root);
   co_return Status{};
 }
 
-Task<Status> VolumeTransactions::End(fuse_req_t request, TransactionCall call, TransactionReply& reply) {
+Task<Status> VolumeTransactions::CheckEndDirectory(fuse_req_t request, OpenDirectory directory, TransactionCall call,
+                                                   TransactionId id) {
+  const ViewTable::View* const view = FindView(id);
+  if (client_.mutation_journal().HasInheritedMutation() ||
+      (view != nullptr && (view->state.has_ended || view->state.job_handle == directory.handle))) {
+    co_return Status{};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const TransactionInfo transaction, co_await FindTransaction(client_, id));
+  if (!IsOpen(transaction)) co_return Status{};
+  if (FindView(id) == nullptr || FindView(id)->state.parent != directory.inode) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_shown, co_await ShowsView(directory.inode, transaction));
+    if (!is_shown) {
+      co_return MakeError(ErrorCode::kNotFound,
+                          "transaction {} is not in this directory; name its view in or beside its own directory", id);
+    }
+  }
+  if (call.action != TransactionAction::kCommit) co_return Status{};
+  // It may have begun in another mount namespace.
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto submounts, FindSubmounts(request, directory, call));
+  const InodeId original = RemoveBranchTag(transaction.root);
+  if (directory.inode == original) co_return CheckNoSubmount(submounts);
+  for (const std::string& path : submounts) {
+    const LookupQuery lookup{directory.inode, path.substr(0, path.find('/'))};
+    const Result<Attributes> found = co_await client_.reader().RunQuery(lookup);
+    if (found.code() != ErrorCode::kNotFound) ROWAN_CO_RETURN_IF_ERROR(found);
+    if (found.ok() && found->inode == original) co_return CheckNoSubmount(submounts, lookup.name);
+  }
+  co_return Status{};
+}
+
+Task<Status> VolumeTransactions::End(fuse_req_t request, OpenDirectory directory, TransactionCall call,
+                                     TransactionReply& reply) {
   const std::optional<TransactionId> id = ParseViewName(call.view_name);
   if (!id) co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not the name of a transaction", call.view_name);
   const uint32_t user_id = GetCaller(request).user_id();
@@ -210,10 +349,13 @@ Task<Status> VolumeTransactions::End(fuse_req_t request, TransactionCall call, T
   if (!MayUse(request, transaction.user_id)) {
     co_return MakeError(ErrorCode::kNotPermitted, "transaction {} belongs to user {}", *id, transaction.user_id);
   }
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckEndDirectory(request, directory, call, *id));
   if (call.action != TransactionAction::kCommit) co_return co_await Abort(*id, user_id);
 
   const Status status = co_await Commit(transaction, user_id, call, reply);
-  reply.is_kept = !status.ok() && status.code != ErrorCode::kStale && status.code != ErrorCode::kNotFound;
+  // A deleted volume can be restored with its transactions.
+  reply.is_kept = status.cause == ErrorCause::kVolumeDeleted ||
+                  (!status.ok() && status.code != ErrorCode::kStale && status.code != ErrorCode::kNotFound);
   if (!reply.is_kept) RecordEnd(*id);
   ViewTable::View* const view = FindView(*id);
   if (view == nullptr || !call.is_by_job) co_return status;
@@ -250,7 +392,8 @@ Task<Status> VolumeTransactions::Commit(TransactionInfo transaction, uint32_t us
   if (call.is_by_job && view != nullptr && (call.has_job_escaped || view->state.has_job_escaped)) {
     co_return MakeError(
         ErrorCode::kTransactionConflict,
-        "{:?} was moved or removed outside the transaction, so the command may not have seen its changes",
+        "{:?} was moved or removed outside the transaction, or a symlink to it has changed, so the command may not "
+        "have seen its changes",
         view->state.covered_path);
   }
   // The servers know only the files that have been changed.
