@@ -130,6 +130,8 @@ def test_show_is_archived_under_faults_rendered_and_recalled(create_cluster, fus
     restart_nodes(cluster, cluster.get_leader("show"), *cluster.list_nodes("store"))
     are_nodes_restarted.set()
     wait_until_archived(cluster)
+    # No store has kept the proof of ownership.
+    cluster.run("storage-class", "set", "archive", "--take-over")
 
     def measure_collected_bucket():
         """Without `gc`, an object that no commit has named stays until the next periodic sweep."""
@@ -165,14 +167,39 @@ def test_new_url_must_lead_to_the_same_bucket(create_cluster, server, proxy, tmp
     added = cluster.run_json("storage-class", "add", "archive", "--s3", f"{proxy.url}/{bucket}",
                              "--credentials", write_credentials(tmp_path / "credentials"))
     marker_key = f"{added['directory']}owner"
+    markers = set()
+
+    def replicate_marker(request):
+        """As a replication rule, which copies new puts but not the earlier objects."""
+        if request.method == "PUT" and not request.is_for_object:
+            server.send_request("PUT", f"/{copy}/{marker_key}", body=request.body)
+        return request.forward()
+
+    def count_markers():
+        markers.add(server.send_request("GET", f"/{bucket}/{marker_key}"))
+        return len(markers)
+
     server.send_request("PUT", f"/{copy}/{marker_key}", body=server.send_request("GET", f"/{bucket}/{marker_key}"))
+    proxy.fault = replicate_marker
     set_url = ["storage-class", "set", "archive", "--s3"]
     assert "is another bucket" in cluster.run(*set_url, f"{url}/{copy}", check=False).stderr
+    proxy.fault = None
+    wait_until(lambda: count_markers() > 3, "the copy's token is outdated", MOVE_TIMEOUT)
     proxy.fault = lambda _: create_error(404, "NoSuchBucket")
     assert "older copy" in cluster.run(*set_url, f"{url}/{copy}", check=False).stderr
     cluster.run(*set_url, f"{url}/{bucket}")
     proxy.fault = None
     cluster.run(*set_url, f"{proxy.url}/{bucket}")
+
+
+@pytest.mark.parametrize("denied_method", ["PUT", "DELETE"])
+def test_new_credentials_must_permit_changes(create_cluster, server, proxy, tmp_path, denied_method):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    options = ("archive", "--credentials", write_credentials(tmp_path / "credentials"))
+    cluster.run("storage-class", "add", *options, "--s3", f"{proxy.url}/{server.create_bucket()}")
+    proxy.fault = lambda request: (
+        create_error(403, "AccessDenied") if request.method == denied_method else request.forward())
+    assert "cannot put and delete" in cluster.run("storage-class", "set", *options, check=False).stderr
 
 
 def enable_tls(proxy, directory):

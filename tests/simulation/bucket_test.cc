@@ -288,7 +288,55 @@ class BucketCopyTest : public BucketTest {
     StartBucketCluster();
     ArchiveFiles(2);
   }
+
+  void TakeOver() {
+    const S3Class storage_class = Run(cluster_->CallCatalog(GetS3ClassesRequest()))->begin()->second;
+    ASSERT_THAT(Run(cluster_->CallNode("store-1", ProbeS3ClassRequest{storage_class, false, /*takes_ownership=*/true})),
+                IsOk());
+  }
 };
+
+// The cluster cannot tell this from a restore beside an original that is stopped, or cannot write the marker.
+TEST_F(BucketCopyTest, ClusterThatHasStoppedOnlyAddsObjectsUntilItTakesOver) {
+  StartAndArchive();
+  CutPowerAndRestart(cluster_->ListNodes());
+  cluster_->RunFor(1s);
+  const std::map<std::string, Buffer> objects_at_start = bucket_.objects;
+  ExpectContent();
+  RemoveFiles(2);
+  WriteFiles(1);
+  ASSERT_TRUE(WaitUntilArchived());
+  cluster_->RunFor(10min);
+  for (const auto& [key, object] : objects_at_start) EXPECT_TRUE(bucket_.objects[key] == object) << key;
+  EXPECT_THAT(DescribeProblems(), HasSubstr("`rowan storage-class set archive --take-over`"));
+
+  TakeOver();
+  EXPECT_TRUE(WaitUntil([&] { return MeasureBucket() == GetEncryptedSize(kFileRange.length); }));
+  EXPECT_THAT(DescribeProblems(), testing::Not(HasSubstr("bucket")));
+  ExpectContent();
+}
+
+TEST_F(BucketCopyTest, RollingRestartKeepsTheOwnership) {
+  StartAndArchive();
+  for (const std::string& name : cluster_->ListNodes()) {
+    CutPowerAndRestart({name});
+    cluster_->RunFor(2s);
+  }
+  RemoveFiles(2);
+  EXPECT_TRUE(WaitUntil([&] { return MeasureBucket() == 0; }));
+}
+
+TEST_F(BucketCopyTest, OtherStoresReplaceTheTokenIfTheFirstCannot) {
+  StartAndArchive();
+  MockBucket unreachable_bucket{.secret_access_key = "other"};
+  cluster_->config().store.create_bucket_client = unreachable_bucket.GetClientFactory();
+  CutPowerAndRestart({"store-0"});
+  cluster_->RunFor(30s);
+  const Buffer marker = bucket_.objects[kMarkerKey];
+  cluster_->RunFor(30s);
+  EXPECT_FALSE(bucket_.objects[kMarkerKey] == marker);
+  GetHost("store-0").Kill();
+}
 
 TEST_F(BucketCopyTest, RestoredCopyOnlyReadsUntilItTakesOver) {
   StartAndArchive();
@@ -307,9 +355,7 @@ TEST_F(BucketCopyTest, RestoredCopyOnlyReadsUntilItTakesOver) {
   cluster_->RunFor(10min);
   EXPECT_TRUE(bucket_.objects == objects_of_original);
 
-  const S3Class storage_class = Run(cluster_->CallCatalog(GetS3ClassesRequest()))->begin()->second;
-  ASSERT_THAT(Run(cluster_->CallNode("store-1", ProbeS3ClassRequest{storage_class, false, /*takes_ownership=*/true})),
-              IsOk());
+  TakeOver();
   ASSERT_TRUE(WaitUntilArchived());
   EXPECT_TRUE(WaitUntil([&] { return MeasureBucket() == GetEncryptedSize(kFileRange.length); }));
   ExpectContent();

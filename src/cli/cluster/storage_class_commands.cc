@@ -18,8 +18,6 @@ constexpr size_t kMaxCredentialsBytes = 64 * kKiB;
 constexpr size_t kMaxCaBytes = 512 * kKiB;
 constexpr Duration kProbeTimeout = 90s;
 constexpr Duration kSweepTimeout = 10min;
-constexpr Duration kMarkerChangeTimeout = 4 * kOwnerTokenInterval;
-constexpr Duration kMarkerPollInterval = 1s;
 
 struct AccessArguments {
   std::string name;
@@ -68,7 +66,7 @@ struct SetArguments {
 
   void Declare(Command& command) {
     access.Declare(command);
-    command.AddFlag("--take-over", takes_over, "Own the bucket, instead of the cluster that this one is a backup of");
+    command.AddFlag("--take-over", takes_over, "Confirm that no other copy of this cluster needs the bucket");
   }
 };
 
@@ -98,28 +96,45 @@ Result<uint64_t> ProbeBucket(AdminClient& admin, const ProbeS3ClassRequest& requ
   return MakeError(token.code(), "the stores cannot use {}: {}", request.storage_class.access.url, token.status());
 }
 
-// A copy of the bucket lacks the objects that have been put since, so only its owner marker can tell it from the
-// bucket.
-Status CheckIsSameBucket(AdminClient& admin, const S3Class& present, const S3Class& changed, bool takes_over) {
-  PosixRuntime& runtime = admin.runtime();
-  ROWAN_ASSIGN_OR_RETURN(const uint64_t first_token, ProbeBucket(admin, {changed}));
-  if (!ProbeBucket(admin, {present}).ok()) {
+// Refuses settings with which the stores cannot put and delete, and a URL of another bucket.
+Status CheckNewAccess(AdminClient& admin, PlacementGroupId group, const S3Class& present, const S3Class& changed,
+                      bool takes_over) {
+  const bool is_url_changed = changed.access.url != present.access.url;
+  const Result<uint64_t> token = ProbeBucket(admin, {changed});
+  // A take-over replaces a missing marker, but only at the present URL.
+  if (is_url_changed || !takes_over || token.code() != ErrorCode::kNotFound) ROWAN_RETURN_IF_ERROR(token);
+  const bool compares_buckets = is_url_changed && ProbeBucket(admin, {present}).ok();
+  if (is_url_changed && !compares_buckets && !takes_over) {
+    // Without the proof of ownership the stores put objects, but no new token.
+    ROWAN_ASSIGN_OR_RETURN(const bool has_proof,
+                           admin.runtime().Run(CallS3Proxy(admin, HasOwnershipProofRequest{group}, kProbeTimeout)));
     // The put of the newest token may have failed.
     const auto latest_tokens = std::span(present.owner_tokens).last(std::min<size_t>(present.owner_tokens.size(), 2));
-    if (takes_over || std::ranges::count(latest_tokens, first_token) > 0) return {};
-    return MakeError(ErrorCode::kConflict,
-                     "{} is an older copy of the bucket; if the bucket is lost, pass --take-over and run `rowan fsck`",
-                     changed.access.url);
+    if (!has_proof || std::ranges::count(latest_tokens, *token) == 0) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "{} may be an older copy of the bucket; if the bucket is lost, pass --take-over and run `rowan fsck`",
+          changed.access.url);
+    }
   }
-  for (const TimePoint deadline = runtime.Now() + kMarkerChangeTimeout; runtime.Now() < deadline;) {
-    runtime.Run(runtime.Sleep(kMarkerPollInterval));
-    ROWAN_ASSIGN_OR_RETURN(const uint64_t token, ProbeBucket(admin, {changed}));
-    if (token != first_token) return {};
+  if (!compares_buckets && !takes_over) {
+    // A restored copy that only reads needs no other permission. The marker may be newer than `present`.
+    ROWAN_ASSIGN_OR_RETURN(const auto current, FetchS3Class(admin, present.name));
+    if (std::ranges::count(current.second.owner_tokens, *token) == 0) return {};
   }
+  const Result<bool> is_same_bucket = admin.runtime().Run(
+      CallS3Proxy(admin, ProbeS3AccessRequest{group, changed.access, compares_buckets}, kProbeTimeout));
+  // Reads must not have to wait for new credentials until the bucket has space.
+  if (is_same_bucket.code() == ErrorCode::kNoSpace && !compares_buckets) return {};
+  if (!is_same_bucket.ok()) {
+    return MakeError(is_same_bucket.code(), "the stores cannot put and delete in {}: {}", changed.access.url,
+                     is_same_bucket.status());
+  }
+  if (!compares_buckets || *is_same_bucket) return {};
   return MakeError(ErrorCode::kConflict,
                    "{} does not show what the stores write to {}, so it is another bucket; to move the data there, add "
                    "it as another class and set --cold-class",
-                   changed.access.url, present.access.url);
+                   present.access.url, changed.access.url);
 }
 
 // Without the secrets.
@@ -166,10 +181,10 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   S3Class& storage_class = entry.second;
   const S3Class present = storage_class;
   ROWAN_RETURN_IF_ERROR(arguments.access.UpdateAccess(storage_class.access));
-  if (storage_class.access.url != present.access.url) {
-    ROWAN_RETURN_IF_ERROR(CheckIsSameBucket(*admin, present, storage_class, arguments.takes_over));
+  ROWAN_RETURN_IF_ERROR(CheckNewAccess(*admin, entry.first, present, storage_class, arguments.takes_over));
+  if (arguments.takes_over) {
+    ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class, /*is_new=*/false, /*takes_ownership=*/true}));
   }
-  ROWAN_RETURN_IF_ERROR(ProbeBucket(*admin, {storage_class, /*is_new=*/false, arguments.takes_over}));
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetS3AccessRequest{admin->CreateRequestId(), name, storage_class.access}));
   PrintResult(options, DescribeBucket(storage_class), fmt::format("Changed class {}.", name));
   return {};

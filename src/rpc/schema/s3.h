@@ -154,8 +154,27 @@ struct ProbeS3ClassRequest {
   using Response = uint64_t;  // The marker's token.
 
   S3Class storage_class;
+  // Each of these gives the store the proof of ownership (store/s3/s3_ownership.h).
   bool is_new = false;           // Also puts and deletes an object, and writes the marker.
-  bool takes_ownership = false;  // Writes the marker, whatever it was.
+  bool takes_ownership = false;  // Writes a new token to the marker, whatever it was. The catalog must have the class.
+};
+
+// Puts and deletes an object with `access`, in place of the class's own. Returns whether the class's own access has
+// found that object, which proves that both lead to one bucket.
+struct ProbeS3AccessRequest {
+  static constexpr Method kMethod{891, "ProbeS3Access", Role::kAdmin};
+  using Response = bool;
+
+  PlacementGroupId placement_group;
+  S3Access access;
+  bool compares_buckets = false;  // Otherwise the response is false.
+};
+
+struct HasOwnershipProofRequest {
+  static constexpr Method kMethod{892, "HasOwnershipProof", Role::kServer};
+  using Response = bool;
+
+  PlacementGroupId placement_group;
 };
 
 struct S3SweepReport {

@@ -43,7 +43,7 @@ Task<> S3Collector::DeleteQueuedObjects() {
 Task<Status> S3Collector::DeleteObjects(std::vector<ObjectId> objects) {
   Status last_error;
   while (!objects.empty() && last_error.code != ErrorCode::kUnavailable) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await ownership_.ConfirmOwnership());
+    ROWAN_CO_RETURN_IF_ERROR(co_await ownership_.CheckMayDelete());
     std::vector<Task<Status>> deletions;
     for (; !objects.empty() && deletions.size() < kDeletionsPerBatch; objects.pop_back()) {
       deletions.push_back(bucket_.DeleteObject(objects.back()));

@@ -19,6 +19,13 @@ constexpr int kSaturatedDurationFactor = 2;
 
 }  // namespace
 
+std::string DescribeMissingProof(const std::string& class_name) {
+  return fmt::format(
+      "all stores have been stopped, so this cluster may be a restored copy; if no other copy needs the bucket, run "
+      "`rowan storage-class set {} --take-over`",
+      class_name);
+}
+
 void S3Health::RecordRead(const Status& result) { read_error_ = IsObjectDamage(result.code) ? Status() : result; }
 
 void S3Health::RecordReadDuration(Duration duration) {
@@ -58,7 +65,11 @@ void S3Health::AddProblems(const std::string& class_name, NodeReport& report) co
   if (IsRecentError(wrong_bytes_, kWrongBytesAge)) {
     add_problem(Severity::kDegraded, "has received wrong bytes from", wrong_bytes_.status.ToString());
   }
-  if (!ownership_error_.ok()) add_problem(Severity::kDegraded, "does not change", ownership_error_.ToString());
+  if (!ownership_error_.ok()) {
+    add_problem(Severity::kDegraded, "does not change", ownership_error_.ToString());
+  } else if (is_proof_missing_) {
+    add_problem(Severity::kNotice, "deletes nothing in", DescribeMissingProof(class_name));
+  }
   if (IsRecentError(put_error_, kBackgroundErrorAge)) {
     add_problem(Severity::kNotice, "cannot write to", put_error_.status.ToString());
   } else if (IsRecentError(marker_put_error_, kBackgroundErrorAge)) {

@@ -14,6 +14,9 @@ inline bool IsObjectDamage(ErrorCode code) {
   return code == ErrorCode::kNotFound || code == ErrorCode::kOutOfRange || code == ErrorCode::kCorrupt;
 }
 
+// Names the cause and the remedy (s3_ownership.h).
+std::string DescribeMissingProof(const std::string& class_name);
+
 class S3Health {
  public:
   static constexpr Duration kSlowReadDuration = 2s;
@@ -27,6 +30,7 @@ class S3Health {
   // Of a deletion or a listing.
   void RecordCleanup(const Status& result) { cleanup_error_ = Observe(result); }
   void RecordOwnership(const Status& result) { ownership_error_ = result; }
+  void RecordMissingProof(bool is_missing) { is_proof_missing_ = is_missing; }
   // Of one request that has succeeded.
   void RecordReadDuration(Duration duration);
   void RecordSlowRead() { slow_read_time_ = runtime_.Now(); }
@@ -61,6 +65,7 @@ class S3Health {
   Duration min_read_duration_ = Duration::max();
   Status read_error_;
   Status ownership_error_;
+  bool is_proof_missing_ = false;
   Observation put_error_;
   // Separate, because a bucket that is too full for an object may still take the marker.
   Observation marker_put_error_;

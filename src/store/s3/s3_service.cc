@@ -18,6 +18,11 @@ constexpr Duration kMarkerPollInterval = 2s;
 // Bounds the cost of the listings. A bucket with 2 PB is swept every two days.
 constexpr Duration kSweepPausePerObject = 5ms;
 constexpr size_t kMaxConcurrentPutCount = 4;
+constexpr size_t kMaxMaintainerCount = 3;
+// A store without the proof of ownership asks this many random stores each time.
+constexpr size_t kPolledStoreCount = 8;
+constexpr Duration kMinProofPollInterval = 100ms;
+constexpr Duration kMissingProofNoticeDelay = 10s;
 
 // Callers would take kNoSpace for full stores, and most other codes for a final answer about the file.
 Status DescribeFailure(const S3Bucket& bucket, const Status& error) {
@@ -33,21 +38,24 @@ class ZeroReader final : public RangeReader {
   }
 };
 
-Task<Status> ProbeChanges(S3Bucket& bucket) {
+// Returns whether `reading_bucket` has the bytes that were put through `bucket`. Their nonce is random.
+Task<Result<bool>> ProbeChanges(S3Bucket& bucket, S3Bucket& reading_bucket) {
   ZeroReader reader;
   const ObjectId object;
-  ROWAN_CO_ASSIGN_OR_RETURN(Buffer encrypted, co_await bucket.EncryptObject(object, reader, {{object, 0, 1}}));
-  ROWAN_CO_RETURN_IF_ERROR(co_await bucket.PutObject(object, std::move(encrypted)));
-  const Result<SegmentRun> run = co_await bucket.ReadSegments(object, 0, 1);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer encrypted, co_await bucket.EncryptObject(object, reader, {{object, 0, 1}}));
+  ROWAN_CO_RETURN_IF_ERROR(co_await bucket.PutObject(object, encrypted));
+  const Result<SegmentRun> run = co_await reading_bucket.ReadSegments(object, 0, 1);
   ROWAN_CO_RETURN_IF_ERROR(co_await bucket.DeleteObject(object));
-  co_return run.status();
+  if (run.code() == ErrorCode::kNotFound && &reading_bucket != &bucket) co_return false;
+  ROWAN_CO_RETURN_IF_ERROR(run);
+  co_return run->digest == ComputeTagDigest(encrypted.view());
 }
 
 }  // namespace
 
-S3Service::Class::Class(S3Service& service, PlacementGroupId group, S3Class settings, bool is_new)
+S3Service::Class::Class(S3Service& service, PlacementGroupId group, S3Class settings)
     : bucket(service.context_.runtime, service.CreateClient(), std::move(settings)),
-      ownership(service.context_, group, bucket, std::bind_front(&S3Service::RefreshClasses, &service), is_new),
+      ownership(service.context_, group, bucket, std::bind_front(&S3Service::RefreshClasses, &service)),
       collector(service.context_, group, bucket, ownership) {}
 
 S3Service::S3Service(NodeContext context, const StoreOptions& options, RangeReader& reader)
@@ -61,6 +69,8 @@ S3Service::S3Service(NodeContext context, const StoreOptions& options, RangeRead
   server.Register(this, &S3Service::HandleDelete);
   server.Register(this, &S3Service::HandleInspect);
   server.Register(this, &S3Service::HandleProbe);
+  server.Register(this, &S3Service::HandleProbeAccess);
+  server.Register(this, &S3Service::HandleHasProof);
   server.Register(this, &S3Service::HandleSweep);
   tasks_.Spawn(FollowCatalog());
 }
@@ -81,7 +91,6 @@ void S3Service::FillReport(NodeReport& report) {
 Task<> S3Service::FollowCatalog() {
   ClusterView& cluster = context_.cluster;
   while (!cluster.is_topology_confirmed()) co_await cluster.topology_changed().Wait();
-  initial_group_count_ = cluster.topology().placement_groups.size();
   for (LogIndex refreshed_version;;) {
     while (cluster.topology().version == refreshed_version) co_await cluster.topology_changed().Wait();
     const LogIndex version = cluster.topology().version;
@@ -101,10 +110,11 @@ Task<Status> S3Service::RefreshClasses() {
       S3Classes classes,
       co_await context_.cluster.GetGroupClient(kCatalogGroup).Call(GetS3ClassesRequest(), kCatalogTimeout));
   for (const auto& [group, settings] : classes) {
-    const bool is_new = initial_group_count_ && group.value() > *initial_group_count_;
-    const auto [entry, is_inserted] = classes_.try_emplace(group, *this, group, settings, is_new);
+    const auto [entry, is_inserted] = classes_.try_emplace(group, *this, group, settings);
     entry->second.bucket.SetSettings(settings);
     if (!is_inserted) continue;
+    if (created_directory_ids_.erase(settings.directory_id) > 0) entry->second.ownership.RecordProof();
+    tasks_.Spawn(AcquireProof(entry->second));
     tasks_.Spawn(MaintainMarker(entry->second));
     tasks_.Spawn(SweepPeriodically(entry->second));
   }
@@ -119,28 +129,46 @@ Task<Result<S3Service::Class*>> S3Service::FindClass(PlacementGroupId group) {
                       context_.cluster.self().name, group, status.ok() ? "the catalog has none" : status.ToString());
 }
 
-bool S3Service::IsMaintainer() const {
-  const auto& nodes = context_.cluster.topology().nodes;
-  const auto first = std::ranges::find_if(nodes, [](const auto& entry) {
-    return entry.second.kind == NodeKind::kStore && entry.second.state == NodeState::kActive && entry.second.is_live;
-  });
-  return first != nodes.end() && first->first == context_.cluster.self().id;
+std::optional<size_t> S3Service::FindMaintainerIndex() const {
+  size_t index = 0;
+  for (const auto& [id, node] : context_.cluster.topology().nodes) {
+    if (node.kind != NodeKind::kStore || node.state != NodeState::kActive || !node.is_live) continue;
+    if (id == context_.cluster.self().id) return index;
+    if (++index == kMaxMaintainerCount) break;
+  }
+  return std::nullopt;
+}
+
+Task<> S3Service::AcquireProof(Class& storage_class) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint notice_time = runtime.Now() + kMissingProofNoticeDelay;
+  S3Ownership& ownership = storage_class.ownership;
+  for (Backoff backoff(runtime, kMinProofPollInterval, kMarkerPollInterval);
+       !ownership.has_proof() && !storage_class.bucket.settings().is_removed; co_await backoff.Wait()) {
+    storage_class.bucket.health().RecordMissingProof(runtime.Now() >= notice_time);
+    co_await ownership.FetchProof(kPolledStoreCount);
+  }
 }
 
 Task<> S3Service::MaintainMarker(Class& storage_class) {
   Runtime& runtime = context_.runtime;
   S3Bucket& bucket = storage_class.bucket;
-  // Starts the wait of a store that has just started.
-  if (!bucket.settings().is_removed) std::ignore = co_await storage_class.ownership.CheckMarker();
-  for (TimePoint rotation_time = runtime.Now(); !bucket.settings().is_removed;
+  S3Ownership& ownership = storage_class.ownership;
+  // Starts the delay of the first put.
+  if (!bucket.settings().is_removed) std::ignore = co_await ownership.CheckMarker();
+  uint64_t previous_token = 0;
+  for (TimePoint check_time = runtime.Now(); !bucket.settings().is_removed;
        co_await runtime.Sleep(kMarkerPollInterval)) {
-    if (IsMaintainer() && runtime.Now() >= rotation_time) {
-      const TimePoint start_time = runtime.Now();
-      const Status status = co_await storage_class.ownership.RotateToken();
-      if (status.ok()) rotation_time = start_time + kOwnerTokenInterval - kMarkerPollInterval / 2;
-    } else if (bucket.health().NeedsPolling()) {
-      std::ignore = co_await storage_class.ownership.CheckMarker();
-    }
+    const TimePoint start_time = runtime.Now();
+    const std::optional<size_t> index = FindMaintainerIndex();
+    const bool is_due = index && start_time >= check_time;
+    if (!is_due && !bucket.health().NeedsPolling()) continue;
+    const Result<uint64_t> token = co_await ownership.CheckMarker();
+    if (!is_due || !token.ok()) continue;
+    const bool is_unchanged = std::exchange(previous_token, *token) == *token;
+    if (ownership.has_proof() && (index == 0 || is_unchanged) && !(co_await ownership.RotateToken(*token)).ok())
+      continue;
+    check_time = start_time + kOwnerTokenInterval + (index == 0 ? -kMarkerPollInterval / 2 : kMarkerPollInterval);
   }
 }
 
@@ -148,7 +176,7 @@ Task<> S3Service::SweepPeriodically(Class& storage_class) {
   Runtime& runtime = context_.runtime;
   for (Duration pause = options_.sweep_interval; !storage_class.bucket.settings().is_removed;) {
     co_await runtime.Sleep(std::exchange(pause, options_.sweep_interval));
-    if (!IsMaintainer() || storage_class.bucket.settings().is_removed) continue;
+    if (FindMaintainerIndex() != 0 || storage_class.bucket.settings().is_removed) continue;
     const Result<S3SweepReport> report = co_await storage_class.collector.Sweep();
     if (report.ok()) {
       pause = std::max(pause, kSweepPausePerObject * static_cast<int64_t>(report->remaining_object_count));
@@ -194,7 +222,7 @@ Task<Result<PutS3ObjectResponse>> S3Service::HandlePut(const PeerIdentity& /*pee
 
 Task<Result<uint64_t>> S3Service::PutObject(Class& storage_class, PutS3ObjectRequest request) {
   S3Bucket& bucket = storage_class.bucket;
-  ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await storage_class.ownership.ConfirmOwnership()));
+  ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await storage_class.ownership.CheckMayPut()));
   ROWAN_CO_ASSIGN_OR_RETURN(Buffer encrypted,
                             co_await bucket.EncryptObject(request.target, reader_, std::move(request.sources)));
   ROWAN_CO_RETURN_IF_ERROR(DescribeFailure(bucket, co_await bucket.PutObject(request.target, encrypted)));
@@ -225,13 +253,39 @@ Task<Result<uint64_t>> S3Service::HandleProbe(const PeerIdentity& /*peer*/, Prob
   }
   S3Bucket bucket(context_.runtime, CreateClient(), std::move(request.storage_class));
   ROWAN_CO_RETURN_IF_ERROR(co_await bucket.ListObjects({}));
-  if (request.is_new) ROWAN_CO_RETURN_IF_ERROR(co_await ProbeChanges(bucket));
-  if (request.is_new || request.takes_ownership) {
+  const uint64_t directory_id = bucket.settings().directory_id;
+  if (request.is_new) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ProbeChanges(bucket, bucket));
     ROWAN_CO_RETURN_IF_ERROR(co_await bucket.WriteOwnerToken(bucket.settings().owner_tokens.back()));
+    created_directory_ids_.insert(directory_id);
+  } else if (request.takes_ownership) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await RefreshClasses());
+    const auto found = std::ranges::find(classes_, directory_id,
+                                         [](const auto& entry) { return entry.second.bucket.settings().directory_id; });
+    if (found == classes_.end()) {
+      co_return MakeError(ErrorCode::kNotFound, "the catalog has no class {:?}", bucket.settings().name);
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await found->second.ownership.TakeOver(bucket));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t token, co_await bucket.ReadOwnerToken());
   if (token == 0) co_return MakeError(ErrorCode::kNotFound, "the class's owner marker is not there");
   co_return token;
+}
+
+Task<Result<bool>> S3Service::HandleProbeAccess(const PeerIdentity& /*peer*/, ProbeS3AccessRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(Class* const storage_class, co_await FindClass(request.placement_group));
+  S3Bucket present(context_.runtime, CreateClient(), storage_class->bucket.settings());
+  S3Class settings = present.settings();
+  settings.access = std::move(request.access);
+  S3Bucket changed(context_.runtime, CreateClient(), std::move(settings));
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_found,
+                            co_await ProbeChanges(changed, request.compares_buckets ? present : changed));
+  co_return request.compares_buckets&& is_found;
+}
+
+Task<Result<bool>> S3Service::HandleHasProof(const PeerIdentity& /*peer*/, HasOwnershipProofRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(Class* const storage_class, co_await FindClass(request.placement_group));
+  co_return storage_class->ownership.has_proof();
 }
 
 Task<Result<S3SweepReport>> S3Service::HandleSweep(const PeerIdentity& /*peer*/, SweepS3ClassRequest request) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/s3/s3_collector.h"
 #include "store/s3/s3_read_cache.h"
@@ -19,7 +20,7 @@ class S3Service {
 
  private:
   struct Class {
-    Class(S3Service& service, PlacementGroupId group, S3Class settings, bool is_new);
+    Class(S3Service& service, PlacementGroupId group, S3Class settings);
 
     S3Bucket bucket;
     S3Ownership ownership;
@@ -31,8 +32,10 @@ class S3Service {
   Task<Status> RefreshClasses();
   // The pointer stays valid.
   Task<Result<Class*>> FindClass(PlacementGroupId group);
-  // True on the one store that rotates the owner tokens and sweeps. It does no harm if several believe so.
-  bool IsMaintainer() const;
+  // This store's index among the live ones. The first rotates the owner tokens and sweeps, and the next few rotate
+  // them if it does not. It does no harm if several have one index.
+  std::optional<size_t> FindMaintainerIndex() const;
+  Task<> AcquireProof(Class& storage_class);
   Task<> MaintainMarker(Class& storage_class);
   Task<> SweepPeriodically(Class& storage_class);
 
@@ -43,13 +46,15 @@ class S3Service {
   Task<Result<Empty>> HandleDelete(const PeerIdentity& peer, DeleteS3ObjectsRequest request);
   Task<Result<InspectS3ObjectResponse>> HandleInspect(const PeerIdentity& peer, InspectS3ObjectRequest request);
   Task<Result<uint64_t>> HandleProbe(const PeerIdentity& peer, ProbeS3ClassRequest request);
+  Task<Result<bool>> HandleProbeAccess(const PeerIdentity& peer, ProbeS3AccessRequest request);
+  Task<Result<bool>> HandleHasProof(const PeerIdentity& peer, HasOwnershipProofRequest request);
   Task<Result<S3SweepReport>> HandleSweep(const PeerIdentity& peer, SweepS3ClassRequest request);
 
   NodeContext context_;
   const StoreOptions& options_;
   RangeReader& reader_;
-  // In the first topology that the catalog has confirmed.
-  std::optional<size_t> initial_group_count_;
+  // The S3Class::directory_id of each class whose first marker this process has written.
+  std::set<uint64_t> created_directory_ids_;
   std::map<PlacementGroupId, Class> classes_;
   Semaphore refresh_mutex_{1};
   Semaphore put_buffer_space_;
