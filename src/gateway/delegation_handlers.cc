@@ -155,11 +155,24 @@ Task<Result<MirroredSettings>> ForwardMirrorRequest(NodeContext context, const P
   co_return co_await context.cluster.GetGroupClient(kCatalogGroup).Call(request, kForwardTimeout);
 }
 
+// A mirror is no host, although it has a client's certificate: an old one would drop the fields that it does not know.
+template <typename Request>
+Task<Result<typename Request::Response>> HandleMirrorRequest(NodeContext context, const PeerIdentity& peer,
+                                                             Request request) {
+  if (const Topology& topology = context.cluster.topology();
+      peer.uses_wire_version_5 && topology.HasFeatureVersion(kFeatureVersion6)) {
+    co_return MakeError(ErrorCode::kNotSupported,
+                        "the cluster has feature version {}, so `rowan mirror` needs a newer rowan on {:?}",
+                        topology.feature_version, peer.name);
+  }
+  co_return co_await ForwardMirrorRequest(context, peer, std::move(request));
+}
+
 template <typename... Requests>
 void RegisterMirrorHandlers(NodeContext context) {
   (context.rpc_server.Register<MirrorClientRequest<Requests>>(
        [context](const PeerIdentity& peer, MirrorClientRequest<Requests> wrapped) {
-         return ForwardMirrorRequest(context, peer, std::move(wrapped.request));
+         return HandleMirrorRequest(context, peer, std::move(wrapped.request));
        }),
    ...);
   context.rpc_server.Register<ListRecoveryCommandsRequest>(

@@ -4,6 +4,7 @@
 
 #include "admin/mirror/volume_mirror.h"
 #include "rpc/schema/backup.h"
+#include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/snapshot_names.h"
 
@@ -35,10 +36,16 @@ class Resync {
                               co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id}));
     ROWAN_CO_RETURN_IF_ERROR(CheckAncestry());
     ROWAN_CO_ASSIGN_OR_RETURN(const CommonHistory history, co_await FindCommonHistory());
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool had_promoted_version, co_await HadPromotedVersion(history));
+    ROWAN_CO_RETURN_IF_ERROR(CheckInodeNumbers(had_promoted_version));
     ROWAN_CO_RETURN_IF_ERROR(co_await link_.CallTarget(DemoteVolumeRequest{target_.group, target_.id, MakeId()}));
     ROWAN_CO_RETURN_IF_ERROR(co_await WaitForRevert());
     // The target may have created files until its demotion.
-    ROWAN_CO_RETURN_IF_ERROR(CheckAncestry());
+    ROWAN_CO_RETURN_IF_ERROR(CheckInodeNumbers(had_promoted_version));
+    std::vector<Grant> revoked_grants;
+    if (MayInodeNumbersCollide(had_promoted_version)) {
+      ROWAN_CO_ASSIGN_OR_RETURN(revoked_grants, co_await RevokePathGrantsAfter(history.target_version));
+    }
     ROWAN_CO_RETURN_IF_ERROR(co_await CreateMirrorSnapshot(link_, source_, history.source_version));
     const std::string backup_name =
         fmt::format("before-resync-{:%Y-%m-%dT%H%M%SZ}-v{}", fmt::gmtime(link_.runtime().GetWallTime() / 1s),
@@ -48,7 +55,7 @@ class Resync {
     ROWAN_CO_RETURN_IF_ERROR(co_await WaitForRevert());
     ROWAN_CO_ASSIGN_OR_RETURN(const bool has_changes, co_await HasChangesSince(history.target_version, backup_name));
     if (!has_changes) ROWAN_CO_RETURN_IF_ERROR(co_await DeleteTargetSnapshot(backup_name));
-    co_return ResyncResult{history.time, has_changes ? backup_name : ""};
+    co_return ResyncResult{history.time, has_changes ? backup_name : "", std::move(revoked_grants)};
   }
 
   Status CheckAncestry() const {
@@ -61,12 +68,47 @@ class Resync {
       return MakeError(ErrorCode::kNotPermitted,
                        "the volume in --to was promoted after this one, so the resync belongs in the other direction");
     }
-    if (target_status_.last_inode >= promoted->first_own_inode && !options_.is_forced) {
-      return MakeError(ErrorCode::kNotPermitted,
-                       "both clusters may have given one inode number to different files, which a running mount would "
-                       "confuse; end every mount of the volume in --to, and pass --force");
-    }
     return {};
+  }
+
+  // False if the target may have been restored from a backup that is older than what the source got from it.
+  Task<Result<bool>> HadPromotedVersion(CommonHistory history) {
+    const Version version = source_status_.mirror.value_or(MirrorStatus()).source_version;
+    if (history.target_version == version) co_return true;
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                              co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id, version}));
+    co_return status.had_probed_version.value_or(false);
+  }
+
+  bool MayInodeNumbersCollide(bool had_promoted_version) const {
+    return !had_promoted_version ||
+           target_status_.last_inode >= source_status_.mirror.value_or(MirrorStatus()).first_own_inode;
+  }
+
+  Status CheckInodeNumbers(bool had_promoted_version) const {
+    if (options_.is_forced || !MayInodeNumbersCollide(had_promoted_version)) return {};
+    return MakeError(ErrorCode::kNotPermitted,
+                     "{}both clusters may have given one inode number to different files, which a running mount would "
+                     "confuse; end every mount of the volume in --to, and pass --force",
+                     had_promoted_version ? "" : "the volume in --to may have been restored from a backup, so ");
+  }
+
+  // A path grant names its directory by the inode number, which is common to both volumes only up to `common_version`.
+  Task<Result<std::vector<Grant>>> RevokePathGrantsAfter(Version common_version) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await link_.target.groups.RefreshTopology());
+    std::vector<Grant> grants = link_.target.groups.topology().grants;
+    std::erase_if(grants, [&](const Grant& grant) { return grant.tree_volume != target_.id; });
+    ViewReader reader(link_.target.gateways, {target_.id, common_version});
+    std::vector<Grant> revoked_grants;
+    for (const Grant& grant : grants) {
+      const Result<Attributes> directory = co_await reader.RunQuery(GetAttributesQuery{grant.tree_root});
+      if (directory.ok()) continue;
+      if (directory.code() != ErrorCode::kStale) co_return directory.status();
+      ROWAN_CO_RETURN_IF_ERROR(
+          co_await link_.CallTarget(RemoveGrantRequest{MakeId(), grant.client_name, grant.scope, grant.target_name}));
+      revoked_grants.push_back(grant);
+    }
+    co_return revoked_grants;
   }
 
   Task<Result<CommonHistory>> FindCommonHistory() {
@@ -79,9 +121,12 @@ class Resync {
     for (const SnapshotInfo& snapshot : target_snapshots) {
       const auto copy = source_status_.copied_versions.find(snapshot.version);
       if (copy == source_status_.copied_versions.end()) continue;
-      history.source_version = copy->second;
-      history.target_version = snapshot.version;
-      history.time = snapshot.creation_time;
+      // The target will show this snapshot, so it must be a state that the volume has had.
+      if (std::ranges::count(target_status_.composite_snapshots, snapshot.version) == 0) {
+        history.source_version = copy->second;
+        history.target_version = snapshot.version;
+        history.time = snapshot.creation_time;
+      }
       // The source has a release's snapshot under another name, and the target must find that version to copy it.
       // Other hidden names can be equal only by chance.
       const bool is_common = IsHiddenSnapshotName(snapshot.name) ? snapshot.name.starts_with(kReleaseSnapshotPrefix)

@@ -18,6 +18,8 @@ struct ResyncResult {
   WallTime common_time{};
   // The target's snapshot with the changes that the source never got; empty if there were none.
   std::string backup_name;
+  // The target's path grants whose inode numbers the source may have given to other directories.
+  std::vector<Grant> revoked_grants;
 };
 
 // Returns no result if the target is already a mirror of `source`. Fails with kNotPermitted, and changes nothing,

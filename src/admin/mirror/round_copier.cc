@@ -58,6 +58,7 @@ class RoundCopier {
         data_view_{plan.first_page.volume, plan.data_version},
         writer_(writer),
         epoch_(plan.epoch),
+        resends_extended_inodes_(plan.resends_extended_inodes),
         progress_(progress),
         lost_offsets_(plan.lost_offsets),
         lost_ranges_(plan.lost_ranges) {}
@@ -97,14 +98,7 @@ class RoundCopier {
         ROWAN_CO_RETURN_IF_ERROR(
             CheckFeatureVersion(writer_.feature_version(), kFeatureVersion5, "a mirror of a map that lacks records"));
       }
-      if (writer_.feature_version() < kFeatureVersion5) {
-        for (MirroredInode& inode : page.changes.inodes) inode.quota_bytes = 0;
-      }
-      if (const size_t change_count = page.changes.CountChanges(); change_count > 0) {
-        co_await link_.rate_limiter.Acquire(EncodeToString(page.changes).size());
-        ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number_, std::move(page.changes)}));
-        progress_.metadata_change_count += change_count;
-      }
+      ROWAN_CO_RETURN_IF_ERROR(co_await SendChanges(std::move(page.changes)));
       auto copies = std::make_unique<TaskGroup>();
       for (const auto& [inode, range] : page.data_ranges) {
         co_await StartCopies(*copies, inode, range);
@@ -114,10 +108,39 @@ class RoundCopier {
       request.cursor = std::move(page.next_cursor);
     } while (!request.cursor.empty());
     co_await checkpoints.Join();
+    if (!failure_.is_set() && resends_extended_inodes_)
+      ROWAN_CO_RETURN_IF_ERROR(co_await ResendExtendedInodes(request.group));
     if (!failure_.is_set() && !ReadsLaterVersion()) ROWAN_CO_RETURN_IF_ERROR(co_await RecoverLostFiles());
     if (!failure_.is_set() && !ReadsLaterVersion()) ROWAN_CO_RETURN_IF_ERROR(co_await RecoverLostRanges());
     failure_.Set(Status());
     co_return co_await failure_.Get();
+  }
+
+  Task<Status> SendChanges(MirrorChanges changes) {
+    // ResendExtendedInodes adds these fields once the target can store them.
+    for (MirroredInode& inode : changes.inodes) {
+      if (writer_.feature_version() < kFeatureVersion5) inode.quota_bytes = 0;
+      if (writer_.feature_version() < kFeatureVersion6) inode.earlier_links.clear();
+    }
+    const size_t change_count = changes.CountChanges();
+    if (change_count == 0) co_return Status();
+    co_await link_.rate_limiter.Acquire(EncodeToString(changes).size());
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendStep(ApplyMirrorChanges{++page_number_, std::move(changes)}));
+    progress_.metadata_change_count += change_count;
+    co_return Status();
+  }
+
+  Task<Status> ResendExtendedInodes(GroupId group) {
+    ReadMirrorPageRequest request{.group = group,
+                                  .volume = source_view_.volume,
+                                  .target_snapshot = source_view_.snapshot,
+                                  .lists_extended_inodes = true};
+    do {
+      ROWAN_CO_ASSIGN_OR_RETURN(MirrorPage page, co_await link_.CallSource(request));
+      ROWAN_CO_RETURN_IF_ERROR(co_await SendChanges(std::move(page.changes)));
+      request.cursor = std::move(page.next_cursor);
+    } while (!request.cursor.empty());
+    co_return Status();
   }
 
   bool ReadsLaterVersion() const { return data_view_.snapshot != source_view_.snapshot; }
@@ -317,6 +340,7 @@ class RoundCopier {
   const View data_view_;
   VolumeClient& writer_;
   const uint64_t epoch_;
+  const bool resends_extended_inodes_;
   MirrorProgress& progress_;
   const Future<Status> failure_;   // The first error of any piece.
   Semaphore checkpoint_mutex_{1};  // Pages acquire it in their order.

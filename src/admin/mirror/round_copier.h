@@ -15,6 +15,7 @@ struct RoundPlan {
   uint64_t epoch = 0;
   std::map<InodeId, uint64_t> lost_offsets;  // As in MirrorStatus.
   std::vector<FileRange> lost_ranges;        // Likewise.
+  bool resends_extended_inodes = false;      // See ReadMirrorPageRequest::lists_extended_inodes.
 };
 
 struct RoundOutcome {

@@ -18,7 +18,10 @@ struct SourceVersion {
   WallTime time = WallTime::max();
   std::vector<MirroredSnapshot> mirrored_snapshots;
   std::vector<std::string> hidden_names;  // Those of this mirror.
-  bool is_composite = false;              // The mirror passes it, and copies it afterwards if its release is current.
+  // See BackupStatus::composite_snapshots. The mirror passes it, and copies it afterwards if its release is current or
+  // it has a name that users see.
+  bool is_composite = false;
+  bool has_listed_name = false;
 };
 
 std::string GetMirroredName(const SnapshotInfo& snapshot) {
@@ -90,6 +93,18 @@ class MirrorUpdate {
     return versions;
   }
 
+  // Likewise, those for which the mirror goes back.
+  std::map<std::string, Version> ListSnapshotsToGoBackFor() const {
+    std::map<std::string, Version> versions = ListSkippedReleases();
+    for (const auto& [version, snapshots] : versions_) {
+      if (!snapshots.is_composite || !snapshots.has_listed_name) continue;
+      for (const MirroredSnapshot& snapshot : snapshots.mirrored_snapshots) {
+        if (std::ranges::count(skipped_snapshots_, snapshot.name) > 0) versions[snapshot.name] = version;
+      }
+    }
+    return versions;
+  }
+
   Task<Result<std::vector<std::string>>> ListMissingReleases() {
     std::vector<std::string> names;
     for (const auto& [name, version] : ListSkippedReleases()) names.push_back(name);
@@ -106,6 +121,11 @@ class MirrorUpdate {
     const WallTime read_time = link_.runtime().GetWallTime();
     const auto read_catalog = [volume = source_](ClusterAccess& cluster) { return ReadCatalog(cluster, volume); };
     ROWAN_CO_ASSIGN_OR_RETURN(settings_, co_await link_.source.Call(link_.runtime(), read_catalog));
+    const auto get_feature_version = [](ClusterAccess& cluster) -> Task<Result<FeatureVersion>> {
+      co_return cluster.gateways.feature_version();
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(source_feature_version_,
+                              co_await link_.source.Call(link_.runtime(), get_feature_version));
     settings_.source_cluster = link_.source_id;
     settings_.read_time = read_time;
     for (std::optional<uint32_t> user_id = 0; user_id;) {
@@ -172,7 +192,7 @@ class MirrorUpdate {
 
   // A current release can have a version that the mirror has passed without a copy, as after a failback.
   Task<Status> CopyPassedReleases() {
-    for (const auto& [name, version] : ListSkippedReleases()) {
+    for (const auto& [name, version] : ListSnapshotsToGoBackFor()) {
       // The target would not keep the copy: see KeepPassedVersion.
       if (writer_->feature_version() < kFeatureVersion5 || !status_.lost_offsets.empty() ||
           !status_.lost_ranges.empty()) {
@@ -249,6 +269,7 @@ class MirrorUpdate {
                                      ? fmt::format("{:.36}-user-v{}", snapshot.name, snapshot.version)
                                      : GetMirroredName(snapshot);
         versions_[snapshot.version].mirrored_snapshots.push_back({name, snapshot.version, snapshot.creation_time});
+        versions_[snapshot.version].has_listed_name |= !IsHiddenSnapshotName(snapshot.name);
       } else {
         continue;
       }
@@ -274,10 +295,20 @@ class MirrorUpdate {
       if (status_.source_version != previous.source_version) {
         co_return MakeError(ErrorCode::kConflict, "another `rowan mirror` has taken over");
       }
+      ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus source,
+                                co_await link_.CallSource(GetBackupStatusRequest{source_.group, source_.id, version}));
+      if (source.had_probed_version == true) {
+        co_return MakeError(ErrorCode::kNotPermitted,
+                            "the source no longer has version {}, because the mirror was detached; promote the mirror, "
+                            "or delete it to copy the volume again",
+                            version);
+      }
       co_return MakeError(ErrorCode::kNotPermitted,
-                          "the source no longer has version {}, because the mirror was detached; promote the mirror, "
-                          "or delete it to copy the volume again",
-                          version);
+                          "the source lacks version {}{}; the mirror may have the only copy of the later work, so keep "
+                          "it, and see \"Restoring a cluster\" in docs/runbooks.md",
+                          version,
+                          source.had_probed_version ? ", because it has been restored from an older backup"
+                                                    : ", because the mirror was detached or the source was restored");
     }
     co_return Status();
   }
@@ -318,23 +349,29 @@ class MirrorUpdate {
       co_return MakeError(ErrorCode::kConflict, "another command has deleted the snapshot of version {}", version);
     }
     const Version base = status_.source_version;
+    const bool sends_all_fields = std::min(source_feature_version_, writer_->feature_version()) >= kFeatureVersion6;
+    const bool sends_all_inodes = !base && !status_.round_staged_version && status_.round_cursor.empty();
+    const bool lacks_fields = !status_.has_all_inode_fields && !sends_all_inodes;
     ROWAN_CO_RETURN_IF_ERROR(co_await BeginRound(version));
     const RoundPlan plan{{source_.group, source_.id, status_.round_staged_version ? status_.round_staged_version : base,
                           version, status_.round_cursor},
                          std::max(version, status_.round_min_finish_version),
                          status_.epoch,
                          status_.lost_offsets,
-                         status_.lost_ranges};
+                         status_.lost_ranges,
+                         /*resends_extended_inodes=*/sends_all_fields && lacks_fields};
     const RoundOutcome outcome = co_await CopyRound(link_, plan, *writer_, progress_);
     unreadable_range_ = outcome.unreadable_range;
     ROWAN_CO_RETURN_IF_ERROR(outcome.status);
-    if (version < std::max(plan.data_version, base)) {
+    // An earlier release may have begun a round to a composite version.
+    if (version < std::max(plan.data_version, base) || (version > base && versions_[version].is_composite)) {
       status_.round_staged_version = version;
       status_.round_cursor.clear();
       co_return Status();
     }
     UpdateMirrorRequest request{target_.group, target_.id, status_.epoch};
     ROWAN_CO_ASSIGN_OR_RETURN(FinishMirrorRound step, co_await MakeFinishStep(version, is_last));
+    step.has_all_inode_fields = sends_all_fields;
     step.recovered_files = outcome.recovered_files;
     step.recovered_ranges = outcome.recovered_ranges;
     request.step = std::move(step);
@@ -348,7 +385,8 @@ class MirrorUpdate {
     status_ = {.source_version = version,
                .epoch = status_.epoch + 1,
                .lost_offsets = outcome.lost_offsets,
-               .lost_ranges = outcome.lost_ranges};
+               .lost_ranges = outcome.lost_ranges,
+               .has_all_inode_fields = sends_all_fields};
     co_return co_await DeleteHiddenSnapshotsIfPassed(base);
   }
 
@@ -415,6 +453,7 @@ class MirrorUpdate {
   const std::string hidden_prefix_;
   VolumeInfo source_;
   VolumeInfo target_;
+  FeatureVersion source_feature_version_{};
   MirrorStatus status_;
   std::map<Version, SourceVersion> versions_;
   MirroredSettings settings_;

@@ -242,6 +242,11 @@ Status ResyncVolumes(const GlobalOptions& options, PosixRuntime& runtime, Mirror
                backup_name.empty()
                    ? "It had no later changes."
                    : fmt::format("Its later changes are kept there in the snapshot {}@{}.", volume.name, backup_name));
+    for (const Grant& grant : (*result)->revoked_grants) {
+      fmt::print(options.is_json ? stderr : stdout,
+                 "Revoked the grant of {} for {:?} in --to, because that directory is newer than this content.\n",
+                 grant.client_name, grant.target_name);
+    }
   }
   return {};
 }

@@ -61,8 +61,10 @@ struct BackupStatus {
   std::optional<MirroredSettings> settings;  // In place of `recovery_commands`.
   // Of a mirror: for each snapshot name, the source's version that it is a copy of, or Version() for its own.
   std::map<std::string, Version> snapshot_sources;
-  // Those of partial releases. The volume never had their content, so a mirror must not show it.
+  // The snapshots that the volume may never have shown at their versions, so that a mirror must not show them either:
+  // those of partial releases, and those that the volume has got as a mirror by going back.
   std::vector<Version> composite_snapshots;
+  std::optional<bool> had_probed_version;  // Unset by a server of release 0.5.
 };
 
 // A fresh read.
@@ -72,6 +74,10 @@ struct GetBackupStatusRequest {
 
   GroupId group;
   VolumeId volume;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  // A volume that is restored from a backup has never had the versions that it has lost (I7).
+  Version probed_version;
 };
 
 }  // namespace rowan

@@ -30,6 +30,12 @@ struct FileRange {
   bool operator==(const FileRange&) const = default;
 };
 
+struct MirroredLink {
+  using Format = FrozenValueFormat;
+  InodeId parent;
+  std::string name;
+};
+
 // A mirror uses the inode numbers of its source.
 struct MirroredInode {
   using Format = FrozenValueFormat;
@@ -42,8 +48,9 @@ struct MirroredInode {
   std::optional<UnfinishedFile> mark;
 
   static constexpr size_t kBaseFieldCount = 7;
-  bool lacks_records = false;  // See volume/map/incomplete_inodes.h. Feature version 5.
-  uint64_t quota_bytes = 0;    // Of a directory. Feature version 5.
+  bool lacks_records = false;               // See volume/map/incomplete_inodes.h. Feature version 5.
+  uint64_t quota_bytes = 0;                 // Of a directory. Feature version 5.
+  std::vector<MirroredLink> earlier_links;  // See volume/operations/link_names.h. Feature version 6.
 };
 
 struct MirroredEntry {
@@ -80,6 +87,11 @@ struct ReadMirrorPageRequest {
   Version base_snapshot;
   Version target_snapshot;
   std::string cursor;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // In place of the difference: the inodes of `target_snapshot` that have a quota or earlier links, which a mirror did
+  // not always get. Feature version 6.
+  bool lists_extended_inodes = false;
 };
 
 // Begins a round, or takes over the unfinished one, whose version must be `source_version` or `staged_version`.
@@ -139,6 +151,7 @@ struct FinishMirrorRound {
   std::vector<InodeId> recovered_files;
   std::vector<FileRange> recovered_ranges;   // Likewise, of MirrorStatus::lost_ranges. Feature version 4.
   std::optional<MirroredSettings> settings;  // Used if `is_last_round`. Feature version 5.
+  bool has_all_inode_fields = false;         // As in MirrorStatus. Feature version 6.
 };
 
 // Records that the source has lost data of a file, which then need not arrive. Each round that finishes leaves that
@@ -238,6 +251,8 @@ struct MirrorStatus {
   InodeId first_own_inode;
   std::map<InodeId, uint64_t> lost_offsets;  // From MarkLostData.
   std::vector<FileRange> lost_ranges;        // From MarkLostRange.
+  // False if a round before feature version 6 may have left an inode without its quota or its earlier links.
+  bool has_all_inode_fields = false;
 
   Duration GetLag(WallTime now) const { return std::max(now - source_time, Duration::zero()); }
 };

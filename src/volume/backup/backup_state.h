@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/formats.h"
@@ -54,6 +55,7 @@ struct Mirror {
   std::vector<FileRange> lost_ranges;
   // The latest that have left `lost_ranges`, which older snapshots still lack. Feature version 5.
   std::vector<FileRange> recovered_ranges;
+  bool has_all_inode_fields = false;
 };
 
 // It holds a reference to each of its two snapshots.
@@ -95,6 +97,10 @@ struct BackupState {
 
   static constexpr size_t kBaseFieldCount = 5;
   bool is_demoted = false;
+  // Each MirrorRound::passed_snapshot from `first_tracked_version` on. They have old content under a new version, and
+  // were never visible. The set may include deleted snapshots. Feature version 6.
+  std::set<Version> passed_snapshots;
+  Version first_tracked_version;
 };
 
 }  // namespace rowan::volume

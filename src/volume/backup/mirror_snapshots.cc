@@ -6,6 +6,9 @@
 namespace rowan::volume {
 namespace {
 
+// As in MakeMirroredReleaseName.
+constexpr std::string_view kMirroredReleasePrefix = "release-";
+
 // It stays restorable for a day, even if the source has purged its own.
 void DeleteCopy(const OperationContext& context, const std::string& name) {
   std::ignore = SetSnapshotDeleted(context, {.name = name, .is_deleted = true});
@@ -79,6 +82,20 @@ std::map<std::string, Version> LoadSnapshotSources(LiveVolume& volume) {
     sources[snapshot.name] = snapshot.source_version;
   }
   return sources;
+}
+
+std::set<Version> ListPassedSnapshots(LiveVolume& volume) {
+  const BackupState& backup = volume.header.backup;
+  std::set<Version> versions = backup.passed_snapshots;
+  // Before feature version 6 nothing recorded them, and a round went back only for the copy of a release.
+  for (const bool is_deleted : {true, false}) {
+    for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted, kMirroredReleasePrefix)) {
+      if (!backup.first_tracked_version || snapshot.version < backup.first_tracked_version) {
+        versions.insert(snapshot.version);
+      }
+    }
+  }
+  return versions;
 }
 
 void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions) {

@@ -25,5 +25,7 @@ std::map<std::string, Version> LoadSnapshotSources(LiveVolume& volume);
 // Makes the live snapshots in `source_versions` copies of those versions of a new source, and all others the volume's
 // own.
 void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions);
+// The versions of a mirror's snapshots that it has, or may have, got by going back. See BackupState::passed_snapshots.
+std::set<Version> ListPassedSnapshots(LiveVolume& volume);
 
 }  // namespace rowan::volume

@@ -60,6 +60,11 @@ class PageBuilder {
     }
   }
 
+  void AddInodeIfExtended(InodeId id) {
+    const Inode* inode = map_.Find<Inode>(target_, id);
+    if (IsLinked(inode) && (inode->quota_bytes != 0 || !inode->earlier_links.empty())) AddInodeRecord(*inode);
+  }
+
  private:
   template <typename T>
   const T* FindInBase(InodeId inode, uint64_t index = 0) {
@@ -132,21 +137,26 @@ class PageBuilder {
       }
       return;
     }
-    MirroredInode& copy = page_.changes.inodes.emplace_back(inode->attributes, inode->parent, inode->name,
-                                                            inode->symlink_target, inode->entry_count);
-    copy.mark = FindSnapshotMark(map_, target_, *inode);
-    page_bytes_ += inode->EstimateHeapBytes();
-    if (const Xattrs* xattrs = inode->attributes.has_xattrs ? map_.Find<Xattrs>(target_, id) : nullptr) {
-      copy.xattrs = xattrs->values;
-      page_bytes_ += xattrs->EstimateHeapBytes();
-    }
-    copy.lacks_records = inode->lacks_records;
-    copy.quota_bytes = inode->quota_bytes;
+    AddInodeRecord(*inode);
     // The failure of this read tells the copier that the file lacks its data.
     if (inode->lacks_data) return AddRange(page_.data_ranges, id, {0, 1});
     for (const ByteRange& range : ListUncertainRanges(*inode)) {
       AddWholeRange(id, range);
     }
+  }
+
+  void AddInodeRecord(const Inode& inode) {
+    MirroredInode& copy = page_.changes.inodes.emplace_back(inode.attributes, inode.parent, inode.name,
+                                                            inode.symlink_target, inode.entry_count);
+    copy.mark = FindSnapshotMark(map_, target_, inode);
+    page_bytes_ += inode.EstimateHeapBytes();
+    if (const Xattrs* xattrs = inode.attributes.has_xattrs ? map_.Find<Xattrs>(target_, inode.id()) : nullptr) {
+      copy.xattrs = xattrs->values;
+      page_bytes_ += xattrs->EstimateHeapBytes();
+    }
+    copy.lacks_records = inode.lacks_records;
+    copy.quota_bytes = inode.quota_bytes;
+    for (const LinkName& link : inode.earlier_links) copy.earlier_links.push_back({link.parent, link.name});
   }
 
   void AddWholeRange(InodeId id, const ByteRange& range) {
@@ -172,12 +182,36 @@ class PageBuilder {
   uint64_t data_bytes_ = 0;
 };
 
+// A cursor is the next inode number.
+Result<MirrorPage> ReadExtendedInodes(VolumeMap& map, Version snapshot, std::string_view cursor,
+                                      size_t max_record_count) {
+  InodeId first_inode;
+  if (!cursor.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(first_inode, Decode<InodeId>(cursor));
+  }
+  MirrorPage page;
+  PageBuilder builder(map, Version(), snapshot, page);
+  const RecordPage records = map.history().List({RecordKind::kInode, first_inode},
+                                                {RecordKind::kInode, InodeId(UINT64_MAX)}, snapshot, max_record_count);
+  std::optional<RecordKey> next_key = records.next_key;
+  for (const Record& record : records.records) {
+    if (builder.IsFull()) {
+      next_key = record.key;
+      break;
+    }
+    builder.AddInodeIfExtended(record.key.inode);
+  }
+  if (next_key) page.next_cursor = EncodeToString(next_key->inode);
+  return page;
+}
+
 }  // namespace
 
 Result<MirrorPage> ReadMirrorPage(VolumeMap& map, const ReadMirrorPageRequest& request, size_t max_record_count) {
   const Version base = request.base_snapshot;
   const Version target = request.target_snapshot;
   ROWAN_RETURN_IF_ERROR(CheckDifferenceSnapshots(map.history(), base, target));
+  if (request.lists_extended_inodes) return ReadExtendedInodes(map, target, request.cursor, max_record_count);
   MirrorPage page{.next_cursor = request.cursor};
   PageBuilder builder(map, base, target, page);
   const size_t batch_size = std::min(kBatchRecordCount, max_record_count);

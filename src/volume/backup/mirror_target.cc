@@ -79,6 +79,10 @@ void ApplyInode(const OperationContext& context, const MirroredInode& source) {
   inode->lacks_data = false;  // UpdateLostFiles sets it again.
   inode->lacks_records = source.lacks_records;
   inode->quota_bytes = source.quota_bytes;
+  if (context.feature_version >= kFeatureVersion6) {
+    inode->earlier_links.clear();
+    for (const MirroredLink& link : source.earlier_links) inode->earlier_links.push_back({link.parent, link.name});
+  }
   ReplaceMarks(volume, inode.value, source.mark);
   volume.SaveInode(inode);
   if (!lacks_xattrs && (previous.has_xattrs || !source.xattrs.empty())) {
@@ -245,6 +249,10 @@ void KeepPassedVersion(const OperationContext& context, const Mirror& mirror, Mi
   }
   round.passed_source_version = round.source_version;
   round.passed_snapshot = SnapshotLiveRecords(context);
+  if (context.feature_version < kFeatureVersion6) return;
+  std::set<Version>& versions = context.volume.header.backup.passed_snapshots;
+  std::erase_if(versions, [&](Version version) { return !context.volume.map.history().HasSnapshot(version); });
+  versions.insert(round.passed_snapshot);
 }
 
 void ReleasePassedVersion(LiveVolume& volume, const MirrorRound& round) {
@@ -256,6 +264,10 @@ Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoc
   if (epoch != mirror.epoch + 1) {
     const bool is_retry = epoch == mirror.epoch && round && round->session == step.session;
     return is_retry ? Status() : MakeSupersededError(mirror, epoch);
+  }
+  if (VolumeHeader& header = context.volume.header;
+      context.feature_version >= kFeatureVersion6 && !header.backup.first_tracked_version) {
+    header.backup.first_tracked_version = header.version + 1;
   }
   if (round && step.staged_version == round->source_version && step.source_version > step.staged_version) {
     KeepPassedVersion(context, mirror, *round);
@@ -311,6 +323,7 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   UpdateLostRanges(context, mirror, step.recovered_ranges);
   mirror.source_version = round.source_version;
   mirror.source_time = round.source_time;
+  mirror.has_all_inode_fields = step.has_all_inode_fields;
   mirror.round.reset();
   // Otherwise a process that has seen the round unfinished could begin it again, from the previous version.
   ++mirror.epoch;

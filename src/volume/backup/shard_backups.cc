@@ -13,11 +13,20 @@ namespace {
 
 MirrorStatus MakeMirrorStatus(const Mirror& mirror) {
   MirrorRound round = mirror.round.value_or(MirrorRound());
-  return {mirror.source_volume,    mirror.is_promoted,     mirror.source_version,
-          mirror.source_time,      mirror.epoch,           round.source_version,
-          std::move(round.cursor), round.copied_bytes,     round.min_finish_version,
-          round.staged_version,    mirror.first_own_inode, mirror.lost_offsets,
-          mirror.lost_ranges};
+  return {mirror.source_volume,
+          mirror.is_promoted,
+          mirror.source_version,
+          mirror.source_time,
+          mirror.epoch,
+          round.source_version,
+          std::move(round.cursor),
+          round.copied_bytes,
+          round.min_finish_version,
+          round.staged_version,
+          mirror.first_own_inode,
+          mirror.lost_offsets,
+          mirror.lost_ranges,
+          mirror.has_all_inode_fields};
 }
 
 }  // namespace
@@ -80,6 +89,11 @@ Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& r
     LoadMirroredSettings(*volume, status);
     status.snapshot_sources = LoadSnapshotSources(*volume);
     status.copied_versions = LoadLocalVersions(*volume);
+    std::ranges::copy(ListPassedSnapshots(*volume), std::back_inserter(status.composite_snapshots));
+  }
+  if (const Version version = request.probed_version) {
+    status.had_probed_version = version <= volume->header.version &&
+                                !volume->header.version_history.WasSkipped(volume->store(), request.volume, version);
   }
   status.is_demoted = state.is_demoted;
   status.last_inode = volume->header.last_inode;
