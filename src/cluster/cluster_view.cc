@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "cluster/grant_rules.h"
 #include "cluster/grant_table.h"
@@ -129,6 +130,10 @@ struct ClusterView::State : ReplicatedState {
   bool is_self_removed = false;
   // Increases with every change of the topology that affects the PeerDirectory.
   size_t peer_directory_version = 0;
+  // A catalog that is restored from a backup uses the topology's version numbers again. So after an outage or an
+  // election the next heartbeat compares checksums, and if they differ the one after it fetches the whole topology.
+  bool may_catalog_be_restored = false;
+  bool is_topology_wrong = false;
   std::map<GroupId, GroupClient> group_clients;
   CommitPoints commit_points;
   SavedVolumes saved_volumes;
@@ -387,8 +392,10 @@ NodeReport ClusterView::State::CreateReport() const {
 
 Task<Status> ClusterView::State::SendHeartbeat() {
   co_await refresh_report(/*is_check=*/false);
-  HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
   const TimePoint send_time = runtime.Now();
+  HeartbeatRequest request{
+      .topology_version = is_topology_wrong ? LogIndex() : topology.version,
+      .needs_confirmation = !is_topology_confirmed || may_catalog_be_restored || send_time >= topology_expiry_time};
   request.report = CreateReport();
   // Heartbeats that follow each other closely keep the last rate.
   if (const Duration interval = send_time - request_rate_time; interval >= options.heartbeat_interval / 2) {
@@ -402,12 +409,16 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
   if (request.is_stopping) stop_announced.NotifyAll();
+  may_catalog_be_restored = !request.needs_confirmation && (response.commit_point.term != catalog_commit_point.term ||
+                                                            response.commit_point < catalog_commit_point);
   catalog_commit_point = response.commit_point;
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
   for (const auto& [group, commit_point] : response.shard_commit_points) ObserveCommitPoint(group, commit_point);
   const Status status = ApplyHeartbeatResponse(response, send_time);
+  is_topology_wrong = !status.ok();
+  may_catalog_be_restored |= is_topology_wrong;
   client_throttle->UpdateShares(response.rate_usages);
-  if (topology.version != request.topology_version) {
+  if (topology.version != request.topology_version || may_catalog_be_restored) {
     topology_saver.ScheduleSave();
     // The catalog waits for the acknowledgement of a version, and the report may depend on it.
     is_heartbeat_requested = true;
@@ -426,8 +437,9 @@ Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& respo
   RedirectHostsIfNeeded();
   const LogIndex previous_version = topology.version;
   const Status status = ApplyTopologyUpdate(response);
-  if (topology.version != previous_version) IndexTopology();
-  if (topology.version != previous_version || !is_topology_confirmed) topology_changed.NotifyAll();
+  const bool has_changed = topology.version != previous_version || !response.topology.empty();
+  if (has_changed) IndexTopology();
+  if (has_changed || !is_topology_confirmed) topology_changed.NotifyAll();
   if (!is_topology_confirmed && !initial_volumes->empty()) volumes.ForgetAllVolumes();
   is_topology_confirmed |= status.ok();
   if (status.ok()) topology_expiry_time = send_time + kTopologyPropagationTimeout;
@@ -504,6 +516,7 @@ Task<Result<std::vector<RequestSample>>> ClusterView::State::CollectSamples(Dura
 Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response) {
   if (!response.topology.empty()) {
     ROWAN_ASSIGN_OR_RETURN(topology, Decode<Topology>(response.topology));
+    peer_directory_version = 0;
     volumes.ForgetAllVolumes();
   }
   for (const Buffer& encoded : response.changes) {
@@ -514,6 +527,9 @@ Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response
       if (saved_volumes.erase(volume) > 0) volume_saver.ScheduleSave();
     }
     for (const VolumeId volume : change.moved_volumes) volumes.ForgetVolume(volume);
+  }
+  if (response.topology_checksum && *response.topology_checksum != ComputeChecksum(EncodeToString(topology))) {
+    return MakeError(ErrorCode::kUnavailable, "version {} of the topology is not the catalog's", topology.version);
   }
   return {};
 }

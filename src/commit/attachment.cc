@@ -54,7 +54,7 @@ Task<Result<std::vector<Result<Generation>>>> Attachment::SendAttach(std::vector
           response, co_await context_.cluster.GetGroupClient(group_).Call(request, deadline - context_.runtime.Now()));
     }
     current = response.generation;
-    state_->BeginGeneration(current);
+    state_->BeginGeneration(current, ChooseFirstSequence(context_.runtime.GetWallTime(), context_.runtime.GetRandom()));
     LogInfo("attached to shard {} with generation {}", group_, current);
   }
   co_return std::vector<Result<Generation>>(waiters.size(), current);

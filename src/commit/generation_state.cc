@@ -2,6 +2,12 @@
 
 namespace rowan {
 
+uint64_t ChooseFirstSequence(WallTime time, uint64_t random_value) {
+  constexpr int kRandomBitCount = 30;
+  const auto seconds = static_cast<uint32_t>(time / 1s);
+  return (uint64_t{seconds} << kRandomBitCount) | (random_value >> (64 - kRandomBitCount)) | 1;
+}
+
 struct GenerationState::Reservation {
   ~Reservation() {
     const std::lock_guard lock(state->mutex_);
@@ -12,10 +18,11 @@ struct GenerationState::Reservation {
   ObjectId id;
 };
 
-void GenerationState::BeginGeneration(Generation generation) {
+void GenerationState::BeginGeneration(Generation generation, uint64_t first_sequence) {
   const std::lock_guard lock(mutex_);
   open_sequences_.clear();
-  committed_watermark_ = next_sequence_ = 1;
+  next_sequence_ = first_sequence;
+  committed_watermark_ = 1;
   generation_ = generation;
 }
 

@@ -9,15 +9,21 @@
 #include <memory>
 #include <mutex>
 
+#include "base/units.h"
 #include "payload/placement.h"
 
 namespace rowan {
+
+// A cluster that is restored from a backup issues its lost generations again, while sites and buckets keep their
+// objects. So the sequences of a generation begin at a value that no other use of its number has (I1). The high bits
+// are `time`, so that the watermark seals the objects of an earlier use. The result is below 2^62.
+uint64_t ChooseFirstSequence(WallTime time, uint64_t random_value);
 
 class GenerationState : public std::enable_shared_from_this<GenerationState> {
  public:
   // Generation() while the node is detached.
   Generation generation() const { return generation_; }
-  void BeginGeneration(Generation generation);
+  void BeginGeneration(Generation generation, uint64_t first_sequence);
   // Returns false, without effect, unless `generation` is the current one.
   bool EndGeneration(Generation generation);
 

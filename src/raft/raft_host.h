@@ -32,6 +32,7 @@ struct Observer {
   Address address;
   // Set for a gateway that acknowledges the group's commits: without witnesses, only it knows of the last ones.
   std::string gateway_name;
+  std::string name;
 };
 
 class RaftHost {

@@ -134,9 +134,15 @@ std::string RestartRecovery::DescribeWait() const {
                        observers_ ? observers_->response_count : 0, observers_ ? observers_->observer_count : 0);
   }
   const bool is_reachable = counts.highest_reachable >= *floor_;
+  std::string remedy = is_reachable ? "catching up" : "waiting for a member that has it";
+  if (observers_ &&
+      LogPosition{observers_->highest.term, observers_->highest.commit_index} > counts.highest_reachable &&
+      !is_reachable) {
+    remedy +=
+        fmt::format(" ({} has seen a later commit; after a restore, see docs/runbooks.md)", observers_->highest_name);
+  }
   return fmt::format("the log ends at index {} of term {}, but index {} of term {} may be committed; {}",
-                     log_.last().index, log_.last().term, floor_->index, floor_->term,
-                     is_reachable ? "catching up" : "waiting for a member that has it");
+                     log_.last().index, log_.last().term, floor_->index, floor_->term, remedy);
 }
 
 }  // namespace rowan

@@ -26,6 +26,7 @@ struct ObserverReport {
   size_t response_count = 0;
   CommitPoint highest;
   std::string silent_gateway_name;  // Empty if every Observer with a `gateway_name` has responded.
+  std::string highest_name;         // Of an observer that has `highest`.
 };
 
 class RestartRecovery {

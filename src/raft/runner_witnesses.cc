@@ -53,10 +53,11 @@ Task<> GroupRunner::QueryObservers() {
   }
   ObserverReport report{.observer_count = calls.size()};
   for (size_t index = 0; const Result<CommitPoint>& record : co_await RunAll(std::move(calls))) {
-    const std::string& gateway_name = observers[index++].gateway_name;
-    if (!record.ok() && !gateway_name.empty()) report.silent_gateway_name = gateway_name;
+    const Observer& observer = observers[index++];
+    if (!record.ok() && !observer.gateway_name.empty()) report.silent_gateway_name = observer.gateway_name;
     if (!record.ok()) continue;
     ++report.response_count;
+    if (*record > report.highest) report.highest_name = observer.name;
     report.highest = std::max(report.highest, *record);
   }
   core_->RecordObservers(report);

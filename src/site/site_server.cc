@@ -30,9 +30,13 @@ struct SiteServer::State {
     return context.cluster.CheckAccess(peer, GrantScope::kChannel, channel, Access::kRead);
   }
 
-  Result<const Release*> FindStagedRelease(const ReleaseKey& key) {
+  // `state` is the catalog's. Its creation time tells the release from one that had the number before a restore.
+  Result<const Release*> FindStagedRelease(const ReleaseKey& key, const ChannelState& state) {
     ROWAN_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
-    if (const auto found = maps->staged_releases().find(key); found != maps->staged_releases().end()) {
+    const size_t index = std::ranges::find(state.active_releases, key.number) - state.active_releases.begin();
+    const auto found = maps->staged_releases().find(key);
+    if (found != maps->staged_releases().end() && index < state.creation_times.size() &&
+        state.creation_times[index] == found->second.creation_time) {
       return &found->second;
     }
     ++refusal_count;
@@ -50,7 +54,7 @@ struct SiteServer::State {
                           request.channel, state.current, request.floor);
     }
     if (request.requires_staged_release) {
-      ROWAN_CO_RETURN_IF_ERROR(FindStagedRelease({request.channel, state.current}));
+      ROWAN_CO_RETURN_IF_ERROR(FindStagedRelease({request.channel, state.current}, state));
       ++resolution_count;
     }
     co_return state;
@@ -63,7 +67,7 @@ struct SiteServer::State {
     if (std::ranges::count(state.active_releases, key.number) == 0) {
       co_return MakeError(ErrorCode::kNotFound, "channel {:?} has no release {}", key.channel, key.number);
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const Release* release, FindStagedRelease(key));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Release* release, FindStagedRelease(key, state));
     co_return GetReleaseResponse{std::move(state), *release};
   }
 

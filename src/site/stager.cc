@@ -64,20 +64,27 @@ Task<> Stager::Run() {
   }
 }
 
-void Stager::DropRetiredReleases() {
+bool Stager::IsPlanned(const Release& release) const {
   const PlanFollower::Plan& plan = context_.follower.plan();
+  const auto planned = plan.find({release.channel, release.number});
+  return planned != plan.end() && planned->second.release.creation_time == release.creation_time &&
+         std::ranges::equal(planned->second.release.volumes, release.volumes, {}, &ReleasedVolume::view,
+                            &ReleasedVolume::view);
+}
+
+void Stager::DropRetiredReleases() {
   std::vector<ReleaseKey> retired_releases;
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
-    const ReleaseKey& key = entry->second.progress.release;
+    const bool is_planned = IsPlanned(entry->second.release);
     // A cancelled job may have written its release's record already, and its puts may still take effect.
-    if (!plan.contains(key)) {
-      retired_releases.push_back(key);
+    if (!is_planned) {
+      retired_releases.push_back(entry->second.progress.release);
       may_have_orphans_ = true;
     }
-    entry = entry->second.is_finished || !plan.contains(key) ? jobs_.erase(entry) : std::next(entry);
+    entry = entry->second.is_finished || !is_planned ? jobs_.erase(entry) : std::next(entry);
   }
   for (const auto& [key, release] : maps_.staged_releases()) {
-    if (!plan.contains(key)) retired_releases.push_back(key);
+    if (!IsPlanned(release)) retired_releases.push_back(key);
   }
   for (const ReleaseKey& key : retired_releases) {
     LogInfo("dropping release {} of channel {:?}", key.number, key.channel);
@@ -111,7 +118,8 @@ void Stager::StartJobs() {
     if (jobs_.contains(key.channel)) continue;
     Job& job = jobs_[key.channel];
     job.progress.release = key;
-    job.task.Spawn(RunJob(job, planned.release, payload_deadline));
+    job.release = planned.release;
+    job.task.Spawn(RunJob(job, payload_deadline));
   }
 }
 
@@ -128,7 +136,8 @@ Task<> Stager::WatchDisk(Job& job) {
   }
 }
 
-Task<> Stager::RunJob(Job& job, Release release, TimePoint payload_deadline) {
+Task<> Stager::RunJob(Job& job, TimePoint payload_deadline) {
+  const Release& release = job.release;
   Runtime& runtime = context_.node.runtime;
   const TimePoint start_time = runtime.Now();
   Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);

@@ -21,6 +21,7 @@ class Stager {
 
  private:
   struct Job {
+    Release release;
     StagingProgress progress;
     View current_view;
     bool is_finished = false;
@@ -35,12 +36,14 @@ class Stager {
   };
 
   Task<> Run();
+  // Whether the plan has `release`, and not another one that a restored cluster has given the same number.
+  bool IsPlanned(const Release& release) const;
   void DropRetiredReleases();
   void DropRetiredSnapshots(VolumeId volume);
   void StartJobs();
   // Tells the catalog and the peers at once if the disk keeps `job` from finishing, so that neither waits for it.
   Task<> WatchDisk(Job& job);
-  Task<> RunJob(Job& job, Release release, TimePoint payload_deadline);
+  Task<> RunJob(Job& job, TimePoint payload_deadline);
   Task<Status> StageRelease(Job& job, const Release& release, TimePoint payload_deadline);
 
   // Does nothing unless MapStore::HasBacklog. Empty `sources` keep the earlier ones.

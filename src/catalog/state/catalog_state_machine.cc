@@ -121,8 +121,12 @@ void CatalogStateMachine::FillTopologyUpdate(LogIndex known_version, HeartbeatRe
     for (; next != recent_changes_.end(); ++next) response.changes.push_back(next->change);
     return;
   }
+  response.topology = GetEncodedTopology();
+}
+
+const Buffer& CatalogStateMachine::GetEncodedTopology() {
   if (encoded_topology_.empty()) encoded_topology_ = EncodeToBuffer(state_.topology);
-  response.topology = encoded_topology_;
+  return encoded_topology_;
 }
 
 }  // namespace rowan

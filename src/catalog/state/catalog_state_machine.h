@@ -25,6 +25,7 @@ class CatalogStateMachine : public StateMachine {
   const CatalogState& state() const { return state_; }
   // Fills in what brings a node from `known_version` to the current topology. Nothing is encoded more than once.
   void FillTopologyUpdate(LogIndex known_version, HeartbeatResponse& response);
+  const Buffer& GetEncodedTopology();
 
  private:
   struct EncodedChange {

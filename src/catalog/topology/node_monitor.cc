@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "catalog/topology/placement.h"
 #include "catalog/topology/planned_stops.h"
 #include "payload/placement.h"
@@ -59,6 +60,9 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
     response.shard_commit_points = shard_commit_points_;
   }
   replica_.state_machine().FillTopologyUpdate(request.topology_version, response);
+  if (request.needs_confirmation && response.topology.empty()) {
+    response.topology_checksum = ComputeChecksum(replica_.state_machine().GetEncodedTopology().view());
+  }
   if (request.is_stopping && replica_.state().topology.HasFeatureVersion(kFeatureVersion5)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await replica_.Propose(RecordStoreStopCommand{node, /*is_stopped=*/true}));
   }

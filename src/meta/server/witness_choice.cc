@@ -72,7 +72,7 @@ std::vector<Observer> ListObservers(const Topology& topology, const std::vector<
   const auto add_observer = [&](const NodeInfo& node) {
     const bool is_observer = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
     if (!is_observer || node.state == NodeState::kRemoved) return;
-    observers.push_back({node.address, is_shard && node.kind == NodeKind::kGateway ? node.name : ""});
+    observers.push_back({node.address, is_shard && node.kind == NodeKind::kGateway ? node.name : "", node.name});
   };
   for (const auto& [id, node] : topology.nodes) add_observer(node);
   if (topology.nodes.empty()) std::ranges::for_each(initial_nodes, add_observer);

@@ -19,6 +19,7 @@ class Shard {
   // Do not keep the reference across a co_await.
   ShardState& state();
   MapChecks& map_checks();
+  const Topology& topology() const { return context_.cluster.topology(); }
   FeatureVersion GetFeatureVersion() const { return context_.cluster.topology().feature_version; }
 
   // `time` replaces this node's wall time in the log entry.

@@ -49,6 +49,7 @@ struct HeartbeatResponse {
   bool are_stores_nearly_full = false;  // Valid if `available_bytes` is set.
   // The sender is in maintenance, and should lead no group and serve no host.
   bool should_hand_over = false;
+  std::optional<uint64_t> topology_checksum;  // Of the encoded Topology, if the request `needs_confirmation`.
 };
 
 struct HeartbeatRequest {

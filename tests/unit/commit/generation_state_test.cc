@@ -9,7 +9,7 @@ namespace {
 
 class GenerationStateTest : public testing::Test {
  protected:
-  GenerationStateTest() { state_->BeginGeneration(Generation(1)); }
+  GenerationStateTest() { state_->BeginGeneration(Generation(1), /*first_sequence=*/1); }
 
   std::shared_ptr<const ObjectId> Reserve() { return state_->ReserveObject(VolumeId(1), {}); }
 
@@ -34,7 +34,7 @@ TEST_F(GenerationStateTest, AnEndedGenerationHasNoEffectOnTheNext) {
   std::shared_ptr<const ObjectId> old_object = Reserve();
   EXPECT_TRUE(state_->EndGeneration(Generation(1)));
   EXPECT_EQ(Reserve(), nullptr);
-  state_->BeginGeneration(Generation(2));
+  state_->BeginGeneration(Generation(2), /*first_sequence=*/1);
   std::shared_ptr<const ObjectId> new_object = Reserve();
   ASSERT_EQ(new_object->sequence, old_object->sequence);
 
@@ -47,6 +47,16 @@ TEST_F(GenerationStateTest, AnEndedGenerationHasNoEffectOnTheNext) {
   EXPECT_FALSE(state_->IsWatermarkCommitted());
   state_->RecordCommittedWatermark(Generation(2), 2);
   EXPECT_TRUE(state_->IsWatermarkCommitted());
+}
+
+TEST(FirstSequenceTest, DiffersWithEqualClocksAndIncreasesWithTime) {
+  const WallTime time = 1'800'000'000s;
+  EXPECT_NE(ChooseFirstSequence(time, 0), ChooseFirstSequence(time, UINT64_MAX));
+  EXPECT_LT(ChooseFirstSequence(time, UINT64_MAX), ChooseFirstSequence(time + 1s, 0));
+  // A site uses the top bit of a sequence for its sparse copies.
+  for (const WallTime wrong_time : {WallTime::max(), WallTime(-1s)}) {
+    EXPECT_LT(ChooseFirstSequence(wrong_time, UINT64_MAX), uint64_t{1} << 62);
+  }
 }
 
 }  // namespace

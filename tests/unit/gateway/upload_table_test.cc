@@ -10,7 +10,7 @@ constexpr Generation kGeneration(3);
 
 class UploadTableTest : public testing::Test {
  protected:
-  UploadTableTest() { state_->BeginGeneration(kGeneration); }
+  UploadTableTest() { state_->BeginGeneration(kGeneration, /*first_sequence=*/1); }
 
   Attachment::ObjectReservation ReserveObjects(PlacementGroupId group = PlacementGroupId(1)) {
     return state_->ReserveObject(kVolume, {group}, kObjectsPerUploadReservation);
