@@ -4,6 +4,7 @@ import concurrent.futures
 import itertools
 import os
 import random
+import signal
 import subprocess
 import tempfile
 import threading
@@ -252,6 +253,19 @@ def test_root_without_the_right_to_mount_keeps_its_permissions(asset_paths):
     subprocess.run(["setpriv", "--bounding-set", "-sys_admin", ROWAN_BINARY, "transaction", "run", local, "--", "sh",
                     "-c", f"printf new >{local}/model"], check=True, timeout=120)
     assert read_tree(remote) == {"model": "new"}
+
+
+def test_ignored_hangup_does_not_abort_a_job(asset_paths):
+    script = "exec 3<&0; (while kill -0 $$; do sleep 0.1; done; echo started; read line <&3; printf new >model) 2>&- &"
+    with subprocess.Popen(["nohup", ROWAN_BINARY, "transaction", "run", ".", "--", "bash", "-c", script], text=True,
+                          cwd=asset_paths[0], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as job:
+        assert os.read(job.stdout.fileno(), 100) == b"started\n"
+        job.send_signal(signal.SIGHUP)
+        with pytest.raises(subprocess.TimeoutExpired):
+            job.wait(1)
+        assert finish_script(job) == (0, "")
+    assert read_tree(asset_paths[1]) == {"model": "new"}
 
 
 def test_view_returns_with_its_deleted_volume(shots_cluster, asset_paths):

@@ -12,7 +12,7 @@ import pytest
 
 from harness import ROWAN_BINARY, wait_until
 from mount_support import requires_root, run
-from release_support import SmallChannel
+from release_support import STALE_MESSAGE, SmallChannel, format_orphan_script, kill_supervisors
 
 pytestmark = requires_root
 
@@ -110,6 +110,49 @@ def test_job_without_user_namespaces_stays_pinned(channel):
     with start_shell(channel, client, *prefix) as run_command:
         assert run_command(f"stat -f -c %T {client.path}") != "tmpfs"
         assert run_command(f"cat {client.path}/current/assets/version") == "1"
+
+
+@pytest.mark.parametrize("prefix", [[], AS_USER], ids=["root", "user"])
+@pytest.mark.parametrize("limits", [[], ["prlimit", "--locks=100"]], ids=["first limit", "second limit"])
+def test_orphaned_job_without_a_namespace_cannot_overwrite_its_tag(channel, prefix, limits):
+    root = channel.mount().path
+    script = "ulimit -x 100 -m 1000000 -R 1000000 || exit; echo 50000 > /proc/$$/timerslack_ns;"
+    command = [*limits, *prefix, channel.program, root, "--", "bash", "-c",
+               script + format_orphan_script(root / "current/assets/version")]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                          cwd="/") as job:
+        assert os.read(job.stdout.fileno(), 100) == b"started\n"
+        kill_supervisors(job, 2)
+        assert STALE_MESSAGE in job.communicate("\n", 60)[0]
+
+
+def test_job_without_a_namespace_contains_another_release_only_in_one(channel):
+    client = channel.mount()
+    template = f"{channel.program} {client.path} {{}} -- cat {client.path}/current/assets/version"
+    with start_shell(channel, client) as run_command:
+        assert "an enclosing job" in run_command(template.format("--release 2 --no-namespace"))
+        assert [run_command(template.format(option)) for option in ("--release 2", "--no-namespace")] == ["2", "1"]
+
+
+def test_working_directory_in_the_mount_point_survives_a_remount(channel):
+    run("mount", "--make-shared", channel.cluster.root)
+    client = channel.mount()
+    with start_shell(channel, client) as run_command:
+        assert run_command(f"true; cd {client.path}; cat current/assets/version") == "1"
+        check_job_continues_on_next_mount(client, run_command)
+        assert run_command("cat current/assets/version") == "1"
+
+
+def test_job_sees_a_mount_below_its_release(channel, tmp_path):
+    run("mount", "--make-shared", channel.cluster.root)
+    client = channel.mount()
+    (tmp_path / "version").write_text("override\n")
+    run("mount", "--bind", tmp_path, client.path / "releases/1/assets")
+    try:
+        with start_shell(channel, client) as run_command:
+            assert run_command(f"cat {client.path}/current/assets/version") == "override"
+    finally:
+        run("umount", client.path / "releases/1/assets")
 
 
 def test_exec_program_names_a_bad_argument():

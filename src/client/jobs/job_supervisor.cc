@@ -59,10 +59,9 @@ std::set<pid_t> ListChildren() {
 }
 
 // A killed child's own children are adopted before it can be reaped.
-void KillDescendants(const std::set<pid_t>& exempt_children = {}) {
+void KillDescendants() {
   while (true) {
-    std::set<pid_t> children = ListChildren();
-    for (const pid_t child_id : exempt_children) children.erase(child_id);
+    const std::set<pid_t> children = ListChildren();
     if (children.empty()) return;
     for (const pid_t child_id : children) kill(child_id, SIGKILL);
     for (const pid_t child_id : children) waitpid(child_id, nullptr, 0);
@@ -93,6 +92,11 @@ bool IsTerminationSignal(int number) {
   return number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM;
 }
 
+bool IsIgnored(int number) {
+  struct sigaction action{};
+  return sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
 int ConvertToExitCode(int status) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitCodeBase + WTERMSIG(status);
 }
@@ -110,10 +114,11 @@ int SuperviseCommand(pid_t command_id, pid_t outer_id, const sigset_t& signals, 
     siginfo_t received{};
     if (sigwaitinfo(&signals, &received) < 0 || received.si_code != SI_QUEUE) continue;
     if (exit_code) {
+      const bool ends_job = needs_all_descendants && IsTerminationSignal(received.si_signo);
+      // Linux queues a blocked signal although it is ignored, as SIGHUP is under nohup.
+      if (ends_job && IsIgnored(received.si_signo)) continue;
       for (const pid_t child_id : ListChildren()) kill(child_id, received.si_signo);
-      if (needs_all_descendants && IsTerminationSignal(received.si_signo)) {
-        exit_code = kSignalExitCodeBase + received.si_signo;
-      }
+      if (ends_job) exit_code = kSignalExitCodeBase + received.si_signo;
     } else if (received.si_value.sival_int == 0) {  // The terminal signals the whole process group itself.
       kill(command_id, received.si_signo);
     }
@@ -122,9 +127,8 @@ int SuperviseCommand(pid_t command_id, pid_t outer_id, const sigset_t& signals, 
   return EXIT_FAILURE;
 }
 
-// The outer process. `earlier_children` are no part of the job: a shell leaves its output filters to the program that
-// it executes.
-int ForwardSignals(pid_t inner_id, const sigset_t& signals, const std::set<pid_t>& earlier_children) {
+// The calling process. Returns the wait status of its child `inner_id`.
+int ForwardSignals(pid_t inner_id, const sigset_t& signals) {
   int status = 0;
   const FileDescriptor pending(signalfd(-1, &signals, SFD_CLOEXEC));
   sigset_t other_signals = signals;
@@ -138,9 +142,24 @@ int ForwardSignals(pid_t inner_id, const sigset_t& signals, const std::set<pid_t
     if (sigtimedwait(&other_signals, &received, &no_wait) < 0 || received.si_signo == SIGCHLD) continue;
     sigqueue(inner_id, received.si_signo, {.sival_int = IsFromTerminal(received)});
   }
-  // An inner process that exits by itself has no descendant left.
-  if (WIFSIGNALED(status)) KillDescendants(earlier_children);
-  return ConvertToExitCode(status);
+  return status;
+}
+
+// An outer process that is not the calling process. It passes on what ForwardSignals sends, and returns likewise.
+int RelaySignals(pid_t inner_id, pid_t caller_id, const sigset_t& signals) {
+  prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
+  while (getppid() == caller_id) {
+    if (int status = 0; waitpid(inner_id, &status, WNOHANG) != 0) return status;
+    if (siginfo_t received{}; sigwaitinfo(&signals, &received) > 0 && received.si_code == SI_QUEUE) {
+      sigqueue(inner_id, received.si_signo, received.si_value);
+    }
+  }
+  return W_EXITCODE(0, SIGKILL);
+}
+
+[[noreturn]] void ExitChild(const Result<int>& exit_code) {
+  if (!exit_code.ok()) fmt::print(stderr, "rowan: {}\n", exit_code.status());
+  _exit(exit_code.ok() ? *exit_code : EXIT_FAILURE);
 }
 
 Result<int> RunInnerProcess(const JobOptions& job, pid_t outer_id, const sigset_t& signals,
@@ -157,11 +176,25 @@ Result<int> RunInnerProcess(const JobOptions& job, pid_t outer_id, const sigset_
   return exit_code;
 }
 
+// Precondition: this process has no child. `wait_for_inner` returns the wait status of the inner process.
+Result<int> RunOuterProcess(const JobOptions& job, const sigset_t& signals, const sigset_t& command_mask,
+                            const std::function<int(pid_t)>& wait_for_inner) {
+  ROWAN_RETURN_IF_ERROR(BecomeSubreaper());
+  if (job.prepare_outer) ROWAN_RETURN_IF_ERROR(job.prepare_outer());
+  const pid_t outer_id = getpid();
+  const pid_t inner_id = fork();
+  if (inner_id < 0) return MakeSystemError(errno, "cannot fork");
+  if (inner_id == 0) ExitChild(RunInnerProcess(job, outer_id, signals, command_mask));
+  const int status = wait_for_inner(inner_id);
+  // An inner process that exits by itself has no descendant left.
+  if (WIFSIGNALED(status)) KillDescendants();
+  return ConvertToExitCode(status);
+}
+
 }  // namespace
 
 Result<int> RunJob(const JobOptions& job) {
   if (job.command.empty()) return MakeError(ErrorCode::kInvalidArgument, "the command is empty");
-  ROWAN_RETURN_IF_ERROR(BecomeSubreaper());
   sigset_t signals;
   sigset_t previous_mask;
   sigfillset(&signals);
@@ -170,15 +203,18 @@ Result<int> RunJob(const JobOptions& job) {
   sigdelset(&signals, SIGTTOU);
   signal(SIGCHLD, SIG_DFL);  // If it were ignored, the exit code would be discarded.
   sigprocmask(SIG_BLOCK, &signals, &previous_mask);
-  const pid_t outer_id = getpid();
-  const std::set<pid_t> earlier_children = ListChildren();
-  const pid_t inner_id = fork();
-  if (inner_id < 0) return MakeSystemError(errno, "cannot fork");
-  if (inner_id > 0) return ForwardSignals(inner_id, signals, earlier_children);
-
-  const Result<int> exit_code = RunInnerProcess(job, outer_id, signals, previous_mask);
-  if (!exit_code.ok()) fmt::print(stderr, "rowan: {}\n", exit_code.status());
-  _exit(exit_code.ok() ? *exit_code : EXIT_FAILURE);
+  const pid_t caller_id = getpid();
+  if (caller_id != 1 && ListChildren().empty()) {
+    return RunOuterProcess(job, signals, previous_mask,
+                           [&](pid_t child_id) { return ForwardSignals(child_id, signals); });
+  }
+  // A shell leaves its background processes and output filters to the program that it executes, and process 1 adopts
+  // any orphan. Those are no part of the job, so it gets an outer process that is not their ancestor.
+  const pid_t outer_id = fork();
+  if (outer_id < 0) return MakeSystemError(errno, "cannot fork");
+  if (outer_id > 0) return ConvertToExitCode(ForwardSignals(outer_id, signals));
+  ExitChild(RunOuterProcess(job, signals, previous_mask,
+                            [&](pid_t child_id) { return RelaySignals(child_id, caller_id, signals); }));
 }
 
 }  // namespace rowan

@@ -18,6 +18,8 @@ struct JobOptions {
   // The job's result is valid only if no process was cut short. So a failed command ends its descendants, and a
   // termination signal for descendants that have outlived the command makes the job fail.
   bool needs_all_descendants = false;
+  // Runs before `prepare`, in the inner process's parent. Every descendant of that process belongs to the job.
+  std::function<Status()> prepare_outer;
 };
 
 // Blocks until the command and all its descendants have exited, and passes signals on to them. Returns the command's

@@ -1,7 +1,12 @@
 #include "client/jobs/job_tag.h"
 
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -30,6 +35,14 @@ constexpr Resource kResources[] = {{RLIMIT_LOCKS, "Max file locks"}, {RLIMIT_RSS
 constexpr Resource kBackupResource{RLIMIT_RTTIME, "Max realtime timeout"};
 
 constexpr int kDefaultTimerSlackNanoseconds = 50'000;
+
+// In the unused fifth argument of prlimit64, it passes the filter of ProtectJobTag. That stops mistakes, not attacks.
+constexpr uint32_t kFilterBypass = 0x726f776e;
+#ifdef __aarch64__
+constexpr uint32_t kAuditArchitecture = AUDIT_ARCH_AARCH64;
+#else
+constexpr uint32_t kAuditArchitecture = AUDIT_ARCH_X86_64;
+#endif
 
 // An odd number, which no program would choose, and less than 17 us more than the default.
 uint64_t ComputeTimerSlack(uint32_t tag) { return kDefaultTimerSlackNanoseconds + 1 + 2 * (tag % 8192); }
@@ -68,8 +81,44 @@ Result<bool> AddTagToLimit(uint32_t tag, const Resource& resource) {
   limit.rlim_max = std::min<uint64_t>(limit.rlim_max, kEmptyMark) - ((kEmptySlot - tag) << *offset);
   // A mount of release 0.3 reads only the soft RLIMIT_LOCKS.
   limit.rlim_cur = resource.id == RLIMIT_LOCKS ? limit.rlim_max : std::min(limit.rlim_cur, limit.rlim_max);
-  if (setrlimit(resource.id, &limit) != 0) return MakeSystemError(errno, "cannot tag the job");
+  if (syscall(SYS_prlimit64, 0, resource.id, &limit, nullptr, kFilterBypass) != 0) {
+    return MakeSystemError(errno, "cannot tag the job");
+  }
   return true;
+}
+
+// Installs a seccomp filter under which setrlimit and prlimit64 of `resource` return 0, unless they only read it.
+Status IgnoreLimitChanges(const Resource& resource) {
+  // Both architectures are little-endian. A jump skips that many instructions.
+  const auto load = [](size_t offset) { return sock_filter BPF_STMT(BPF_LD | BPF_W | BPF_ABS, uint32_t(offset)); };
+  const auto load_argument = [&](size_t index) { return load(offsetof(seccomp_data, args) + 8 * index); };
+  const auto compare = [](uint32_t value, uint8_t equal_jump, uint8_t other_jump) {
+    return sock_filter BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, equal_jump, other_jump);
+  };
+  sock_filter instructions[] = {load(offsetof(seccomp_data, arch)),
+                                compare(kAuditArchitecture, 0, 14),
+                                load(offsetof(seccomp_data, nr)),
+                                compare(SYS_setrlimit, 0, 2),
+                                load_argument(0),
+                                compare(resource.id, 9, 10),
+                                compare(SYS_prlimit64, 0, 9),
+                                load_argument(1),
+                                compare(resource.id, 0, 7),
+                                load_argument(4),
+                                compare(kFilterBypass, 5, 0),
+                                load_argument(2),  // The new limit, in two halves.
+                                compare(0, 0, 2),
+                                load(offsetof(seccomp_data, args[2]) + 4),
+                                compare(0, 1, 0),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog program{std::size(instructions), instructions};
+  // Without the flag, kernels before 5.16 would slow the job down by disabling speculation.
+  const auto install = [&] {
+    return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0;
+  };
+  if (install() || (errno == EACCES && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && install())) return {};
+  return MakeSystemError(errno, "cannot install a seccomp filter");
 }
 
 }  // namespace
@@ -87,6 +136,22 @@ Status AddJobTag(uint32_t tag) {
   }
   return MakeError(ErrorCode::kNotSupported,
                    "cannot tag the job: it has pins on six mounts, or its hard RLIMIT_LOCKS and RLIMIT_RSS are finite");
+}
+
+Status ProtectJobTag(uint32_t tag) {
+  // HasJobTag reads the limits in this order.
+  for (const Resource& resource : kResources) {
+    ROWAN_RETURN_IF_ERROR(IgnoreLimitChanges(resource));
+    if (FindSlot(ReadLimit(0, resource).rlim_max, tag)) break;
+  }
+  return {};
+}
+
+bool MayHaveJobTag() {
+  const auto is_marked = [](const Resource& resource) {
+    return ReadLimit(0, resource).rlim_max >> kAllTagsBitCount == 1;
+  };
+  return std::ranges::any_of(kResources, is_marked) || is_marked(kBackupResource);
 }
 
 bool HasJobTag(pid_t thread_id, uint32_t tag, bool checks_timer_slack) {

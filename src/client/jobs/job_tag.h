@@ -22,6 +22,11 @@ namespace rowan {
 uint32_t ComputeJobTag(std::string_view mount_point);
 // Marks the calling process. It fails if no slot is empty.
 Status AddJobTag(uint32_t tag);
+// From here on, a change of the limit that has `tag` succeeds without any effect, in the calling process and all its
+// descendants. Only AddJobTag still works. Without CAP_SYS_ADMIN, set-user-ID programs then gain no rights.
+Status ProtectJobTag(uint32_t tag);
+// False if the calling process has no tag in its limits.
+bool MayHaveJobTag();
 // The timer slack takes a read of /proc, and CAP_SYS_NICE.
 bool HasJobTag(pid_t thread_id, uint32_t tag, bool checks_timer_slack);
 

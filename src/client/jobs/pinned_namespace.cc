@@ -39,7 +39,11 @@ FileDescriptor CoverMount(const std::string& mount_point, const std::string& lin
       mount(kCoverName, root, "tmpfs", kCoverFlags, "mode=555") != 0) {
     return {};
   }
+  // Removing the cover disconnects its bind mount, but a working directory stays in it. `current` then leads from there
+  // to the next mount, by a symlink that the bind mount has hidden.
+  const std::string release_path = fmt::format("{}/{}", mount_point, link_target);
   if (symlink(link_target.c_str(), (mount_point + "/current").c_str()) == 0 && mkdir(releases_path.c_str(), 0) == 0 &&
+      chmod(releases_path.c_str(), ACCESSPERMS) == 0 && symlink(release_path.c_str(), release_path.c_str()) == 0 &&
       mount(FormatDescriptorPath(releases.get()).c_str(), releases_path.c_str(), nullptr, MS_BIND | MS_REC, nullptr) ==
           0 &&
       mount(nullptr, root, nullptr, MS_REMOUNT | MS_RDONLY | kCoverFlags, nullptr) == 0) {

@@ -45,9 +45,13 @@ FileDescriptor OpenProcessDirectory(pid_t id) {
   return FileDescriptor(open(fmt::format("/proc/{}", id).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
+bool IsAlive(const FileDescriptor& directory) { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
+
 }  // namespace
 
-bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
+auto ProcessPins::MakePin(pid_t root_id, ReleaseNumber release) -> std::shared_ptr<Pin> {
+  return std::make_shared<Pin>(Pin{OpenProcessDirectory(root_id), release, ReadProcessIdentity(root_id)});
+}
 
 ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory, std::string channel_key)
     : channel_key_(std::move(channel_key)),
@@ -62,8 +66,8 @@ Task<> ProcessPins::Load() {
     // The job then has a tag and no pin, and so gets ESTALE.
     if (!pin.channel_key.empty() && pin.channel_key != channel_key_) continue;
     const auto root_id = static_cast<pid_t>(pin.root_id);
-    Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
-    if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
+    std::shared_ptr<Pin> restored = MakePin(root_id, pin.release);
+    if (restored->identity == pin.identity) pins_.insert_or_assign(root_id, std::move(restored));
   }
   has_pins_ = !pins_.empty();
   has_had_pins_ = !saved_pins.empty();
@@ -73,10 +77,10 @@ Task<> ProcessPins::Load() {
 Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
   const size_t max_count = LimitBindingCount(kMaxPinCount);
   if (pins_.size() >= max_count && ListPinnedReleases().size() >= max_count) co_return MakeError(ErrorCode::kBusy);
-  Binding binding{OpenProcessDirectory(root_id), release, ReadProcessIdentity(root_id)};
+  std::shared_ptr<Pin> pin = MakePin(root_id, release);
   // The id is 0 for a process outside this one's PID namespace.
-  if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
-  pins_.insert_or_assign(root_id, std::move(binding));
+  if (pin->identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
+  pins_.insert_or_assign(root_id, std::move(pin));
   has_pins_ = true;
   has_had_pins_ = true;
   {
@@ -90,22 +94,22 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
 Task<> ProcessPins::SavePins() {
   std::vector<SavedPin> saved_pins;
   for (const auto& [id, pin] : pins_) {
-    saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release, channel_key_});
+    saved_pins.push_back({static_cast<uint32_t>(id), pin->identity, pin->release, channel_key_});
   }
   co_await file_.SaveBestEffort(saved_pins);
 }
 
 bool ProcessPins::SetJobName(pid_t root_id, std::string name) {
   const auto pin = pins_.find(root_id);
-  if (pin == pins_.end() || !pin->second.IsAlive()) return false;
-  pin->second.job_name = std::move(name);
+  if (pin == pins_.end() || !IsAlive(pin->second->directory)) return false;
+  pin->second->job_name = std::move(name);
   has_job_names_ = true;
   return true;
 }
 
 std::string ProcessPins::FindJobName(pid_t thread_id) {
   const std::shared_ptr<const Binding> binding = has_job_names_ ? FindBinding(thread_id) : nullptr;
-  return binding ? binding->job_name : "";
+  return binding && binding->pin ? binding->pin->job_name : "";
 }
 
 auto ProcessPins::FindKnownBinding(pid_t thread_id) -> std::shared_ptr<const Binding> {
@@ -113,25 +117,22 @@ auto ProcessPins::FindKnownBinding(pid_t thread_id) -> std::shared_ptr<const Bin
   const auto* found = known_threads_.Find(thread_id);
   const std::shared_ptr<const Binding> known = found != nullptr ? *found : nullptr;
   lock.unlock();
-  return known && known->IsAlive() ? known : nullptr;
+  return known && IsAlive(known->directory) && (!known->pin || IsAlive(known->pin->directory)) ? known : nullptr;
 }
 
 std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
   if (!has_pins_) return ReleaseNumber();
   const std::shared_ptr<const Binding> known = FindKnownBinding(thread_id);
-  return known ? std::optional(known->release) : std::nullopt;
+  return known ? std::optional(known->GetRelease()) : std::nullopt;
 }
 
 auto ProcessPins::FindBinding(pid_t thread_id) -> std::shared_ptr<const Binding> {
   if (std::shared_ptr<const Binding> known = FindKnownBinding(thread_id)) return known;
   Binding binding{OpenProcessDirectory(thread_id)};
-  const std::optional<const Binding*> pin = SearchAncestors(thread_id);
+  const std::optional<std::shared_ptr<const Pin>> pin = SearchAncestors(thread_id);
   // The error may be transient, as EMFILE is, so this answer is not cached.
   if (!pin) return nullptr;
-  if (*pin != nullptr) {
-    binding.release = (*pin)->release;
-    binding.job_name = (*pin)->job_name;
-  }
+  binding.pin = *pin;
   const auto shared_binding = std::make_shared<const Binding>(std::move(binding));
   const std::lock_guard lock(mutex_);
   return known_threads_.Insert(thread_id, shared_binding);
@@ -139,14 +140,14 @@ auto ProcessPins::FindBinding(pid_t thread_id) -> std::shared_ptr<const Binding>
 
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {
   const std::shared_ptr<const Binding> binding = has_pins_ ? FindBinding(thread_id) : nullptr;
-  return binding ? binding->release : ReleaseNumber();
+  return binding ? binding->GetRelease() : ReleaseNumber();
 }
 
-auto ProcessPins::SearchAncestors(pid_t thread_id) const -> std::optional<const Binding*> {
+auto ProcessPins::SearchAncestors(pid_t thread_id) const -> std::optional<std::shared_ptr<const Pin>> {
   pid_t id = thread_id;
   pid_t missing_id = 0;
   for (int step = 0; step < kMaxSearchStepCount && id != 0; ++step) {
-    if (const auto pin = pins_.find(id); pin != pins_.end() && pin->second.IsAlive()) return &pin->second;
+    if (const auto pin = pins_.find(id); pin != pins_.end() && IsAlive(pin->second->directory)) return pin->second;
     const std::optional<ProcessStatus> status = ReadProcessStatus(id);
     // A process that is reaped during the read has the parent 0, so only a second walk shows that one is the top.
     if (status && (status->parent_id != 0 || id == 1 || id == missing_id)) {
@@ -161,14 +162,14 @@ auto ProcessPins::SearchAncestors(pid_t thread_id) const -> std::optional<const 
 }
 
 std::vector<ReleaseNumber> ProcessPins::ListPinnedReleases() {
-  std::erase_if(pins_, [](const auto& pin) { return !pin.second.IsAlive(); });
+  std::erase_if(pins_, [](const auto& pin) { return !IsAlive(pin.second->directory); });
   if (pins_.empty() && has_pins_.exchange(false)) {
     has_job_names_ = false;
     const std::lock_guard lock(mutex_);
     known_threads_.Clear();
   }
   std::vector<ReleaseNumber> releases;
-  for (const auto& [id, pin] : pins_) releases.push_back(pin.release);
+  for (const auto& [id, pin] : pins_) releases.push_back(pin->release);
   return releases;
 }
 

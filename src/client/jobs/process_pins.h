@@ -1,6 +1,6 @@
 // The process trees for which `current` is pinned. The root of each is a child subreaper, so every descendant keeps it
-// as an ancestor, also after setsid or a double fork. A pin ends when its root exits. Pins are saved, because
-// a job may outlive the mount and continue on its successor.
+// as an ancestor, also after setsid or a double fork, and it has no child from before the job. A pin ends when its root
+// exits. Pins are saved, because a job may outlive the mount and continue on its successor.
 #pragma once
 
 #include <sys/types.h>
@@ -41,25 +41,32 @@ class ProcessPins {
   bool has_had_pins() const { return has_had_pins_; }
 
  private:
-  struct Binding {
-    // /proc/PID, which keeps naming the same thread when its id is reused.
+  // Each `directory` is /proc/PID, which keeps naming the same thread when its id is reused.
+  struct Pin {
     FileDescriptor directory;
     ReleaseNumber release;
-    std::string identity;  // Of a root.
-    std::string job_name;
-
-    bool IsAlive() const;
+    std::string identity;
+    std::string job_name;  // Only for the loop's thread.
   };
 
+  // The cached result of SearchAncestors. It ends with its thread, or with the root of its pin.
+  struct Binding {
+    FileDescriptor directory;
+    std::shared_ptr<const Pin> pin;  // Null for a thread outside every job.
+
+    ReleaseNumber GetRelease() const { return pin ? pin->release : ReleaseNumber(); }
+  };
+
+  static std::shared_ptr<Pin> MakePin(pid_t root_id, ReleaseNumber release);
   std::shared_ptr<const Binding> FindKnownBinding(pid_t thread_id);
   // Null if an ancestor cannot be read.
   std::shared_ptr<const Binding> FindBinding(pid_t thread_id);
   // The nearest pin, null if there is none, and empty if an ancestor cannot be read.
-  std::optional<const Binding*> SearchAncestors(pid_t thread_id) const;
+  std::optional<std::shared_ptr<const Pin>> SearchAncestors(pid_t thread_id) const;
   Task<> SavePins();
 
   const std::string channel_key_;
-  std::map<pid_t, Binding> pins_;
+  std::map<pid_t, std::shared_ptr<Pin>> pins_;
   std::atomic<bool> has_pins_ = false;
   std::atomic<bool> has_had_pins_ = false;
   bool has_job_names_ = false;

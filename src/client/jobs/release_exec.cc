@@ -27,7 +27,8 @@ Result<FileDescriptor> OpenRelease(const std::string& mount_point, std::optional
   return directory;
 }
 
-Status PinDescendants(const FileDescriptor& release_directory, const std::string& mount_point) {
+// Returns the job tag of the mount.
+Result<uint32_t> PinDescendants(const FileDescriptor& release_directory, const std::string& mount_point) {
   const int job_tag = ioctl(release_directory.get(), kPinReleaseIoctl);
   if (job_tag < 0 && errno == EOPNOTSUPP) {
     return MakeError(
@@ -36,7 +37,7 @@ Status PinDescendants(const FileDescriptor& release_directory, const std::string
         mount_point);
   }
   if (job_tag < 0) return MakeSystemError(errno, fmt::format("cannot pin a release of {:?}", mount_point));
-  return AddJobTag(job_tag);
+  return job_tag;
 }
 
 // A mount that was made in another namespace, as that of a container's host, is replaced only there.
@@ -45,25 +46,39 @@ bool IsMountedInThisNamespace(const FileDescriptor& release_directory) {
   return namespace_id == 0 || ioctl(release_directory.get(), kCompareNamespaceIoctl, &namespace_id) != 0;
 }
 
-// Returns null if the process stays in its namespace.
+// Returns null if the process stays in its namespace. `enclosing_target` is the target of `current` in an enclosing job
+// on the same mount, or empty.
 Result<std::shared_ptr<PinnedNamespace>> EnterNamespace(const FileDescriptor& release_directory,
-                                                        const ExecOptions& options) {
+                                                        const ExecOptions& options, uint32_t job_tag,
+                                                        const std::string& enclosing_target) {
   // While the mount invalidates a retiring release, " (deleted)" follows the number.
   const std::string name =
       std::filesystem::path(ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get()))).filename();
   const std::string link_target = "releases/" + name.substr(0, name.find(' '));
   const std::string link_path = options.mount_point + "/current";
   const bool is_covered = FindDeviceNumber(options.mount_point) != FindDeviceNumber(options.mount_point + "/releases");
+  if (is_covered && ReadLink(link_path) == link_target) return std::shared_ptr<PinnedNamespace>();
+  // If both supervisors are killed, the enclosing job adopts the survivors, and the mount takes them for its members.
+  const bool needs_namespace = is_covered || (!enclosing_target.empty() && enclosing_target != link_target);
   std::shared_ptr<PinnedNamespace> entered;
-  if (options.uses_namespace && !(is_covered && ReadLink(link_path) == link_target)) {
-    entered = PinnedNamespace::TryEnter(options.mount_point, link_target,
-                                        [&] { return IsMountedInThisNamespace(release_directory); });
+  if (options.uses_namespace) {
+    entered = PinnedNamespace::TryEnter(options.mount_point, link_target, [&] {
+      return !needs_namespace && IsMountedInThisNamespace(release_directory);
+    });
   }
-  const std::string actual_target = ReadLink(link_path);
-  if (actual_target == link_target) return entered;
-  return MakeError(ErrorCode::kNotPermitted,
-                   "cannot pin {:?} without a mount namespace: an enclosing job has fixed `current` to {:?}",
-                   link_target, actual_target);
+  if (entered) return entered;
+  if (const std::string actual_target = ReadLink(link_path); needs_namespace || actual_target != link_target) {
+    return MakeError(ErrorCode::kNotPermitted,
+                     "cannot pin {:?} without a mount namespace: an enclosing job has fixed `current` to {:?}",
+                     link_target, enclosing_target.empty() ? actual_target : enclosing_target);
+  }
+  // Only the tag then tells the survivors from other processes.
+  if (const Status status = options.uses_namespace ? ProtectJobTag(job_tag) : Status(); !status.ok()) {
+    return MakeError(status.code,
+                     "the job has no mount namespace, and its tag cannot be protected: {}; pass --no-namespace",
+                     status);
+  }
+  return entered;
 }
 
 // The name only selects prefetches, so the job also runs on a mount that does not know the call.
@@ -83,22 +98,28 @@ Result<int> RunPinnedCommand(const ExecOptions& options) {
                      options.job->size(), sizeof(JobNameBuffer) - 1);
   }
   ROWAN_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenRelease(options.mount_point, options.release));
-  ROWAN_RETURN_IF_ERROR(PinDescendants(directory, options.mount_point));
   // NOLINTNEXTLINE(concurrency-mt-unsafe): RunJob requires a process with one thread.
   if (options.job && setenv(kJobVariableName, options.job->c_str(), /*replace=*/1) != 0) {
     return MakeSystemError(errno, fmt::format("cannot set {}", kJobVariableName));
   }
+  std::string enclosing_target = MayHaveJobTag() ? ReadLink(options.mount_point + "/current") : "";
+  const auto prepare_outer = [&]() -> Status {
+    ROWAN_ASSIGN_OR_RETURN(const uint32_t job_tag, PinDescendants(directory, options.mount_point));
+    if (!HasJobTag(getpid(), job_tag, /*checks_timer_slack=*/false)) enclosing_target.clear();
+    return AddJobTag(job_tag);
+  };
   std::shared_ptr<PinnedNamespace> pinned_namespace;
   const auto prepare = [&]() -> Status {
-    ROWAN_RETURN_IF_ERROR(PinDescendants(directory, options.mount_point));
+    ROWAN_ASSIGN_OR_RETURN(const uint32_t job_tag, PinDescendants(directory, options.mount_point));
     if (options.job) NameJob(directory, *options.job);
-    ROWAN_ASSIGN_OR_RETURN(pinned_namespace, EnterNamespace(directory, options));
+    ROWAN_ASSIGN_OR_RETURN(pinned_namespace, EnterNamespace(directory, options, job_tag, enclosing_target));
     return {};
   };
   const auto follow_host = [&] {
     if (pinned_namespace) PinnedNamespace::FollowHost(pinned_namespace);
   };
-  return RunJob({options.command, prepare, follow_host});
+  return RunJob(
+      {.command = options.command, .prepare = prepare, .on_started = follow_host, .prepare_outer = prepare_outer});
 }
 
 }  // namespace rowan
