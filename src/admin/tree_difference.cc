@@ -122,7 +122,7 @@ class TreeComparison {
   bool MayDifferInXattrs(const Attributes& old_entry, const Attributes& new_entry) const {
     return (old_entry.has_xattrs || new_entry.has_xattrs) &&
            (old_reader_.view().volume != new_reader_.view().volume || old_entry.inode != new_entry.inode ||
-            old_entry.change_time != new_entry.change_time);
+            old_entry.change_time != new_entry.change_time || old_entry.content_version != new_entry.content_version);
   }
 
   bool IsModified(const Attributes& old_entry, const Attributes& new_entry) const {

@@ -32,6 +32,9 @@ rowan \- {}
 .TP
 .B ROWAN_CONFIG
 The default of \-\-config: a cluster's admin.toml or client.toml.
+.TP
+.B ROWAN_ALLOW_UNCOMMITTED
+If 1, release publish acts as with \-\-allow\-uncommitted.
 .SH EXIT STATUS
 0 on success, 1 if the command failed, and 2 for a wrong command line.
 .SH COMMANDS

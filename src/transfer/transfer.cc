@@ -55,9 +55,9 @@ Task<Result<TreeInode::Pointer>> WalkPath(VolumeTree& volume, PathComponents com
   co_return inode;
 }
 
-Task<Status> RunMarkedImport(VolumeClient& client, std::string local_path, std::vector<ExcludePattern> exclude_patterns,
-                             std::string path, Task<Status> copy) {
-  MarkImport mark{path};
+MarkImport MakeImportMark(const std::string& local_path, const std::vector<ExcludePattern>& exclude_patterns,
+                          std::string path) {
+  MarkImport mark{std::move(path)};
   std::error_code error;
   mark.source_path = std::filesystem::canonical(local_path, error);
   if (error) mark.source_path = std::filesystem::absolute(local_path, error);  // A dangling symlink.
@@ -65,6 +65,11 @@ Task<Status> RunMarkedImport(VolumeClient& client, std::string local_path, std::
   for (const auto& [glob, is_anchored, requires_directory] : exclude_patterns) {
     mark.source_path += fmt::format("{}{:d}{:d}{}", '\0', is_anchored, requires_directory, glob);
   }
+  return mark;
+}
+
+Task<Status> RunMarkedImport(VolumeClient& client, MarkImport mark, Task<Status> copy) {
+  const std::string& path = mark.path;
   ROWAN_CO_RETURN_IF_ERROR(co_await client.Mutate(mark));
   if (const Status status = co_await copy; status.code == ErrorCode::kReadOnly) {
     co_return MakeError(
@@ -110,7 +115,8 @@ Task<Status> ImportImage(VolumeTree& volume, std::string local_path, TreeInode& 
                         image.attributes().size, name, device->attributes().size);
   }
   if (options.is_dry_run) co_return co_await TransferTree(image, nullptr, name, options, progress);
-  co_return co_await RunMarkedImport(client, local_path, {}, "/", OverwriteBlocks(client, image, *device, progress));
+  co_return co_await RunMarkedImport(client, MakeImportMark(local_path, {}, "/"),
+                                     OverwriteBlocks(client, image, *device, progress));
 }
 
 Status CheckDirectoryTarget(const Result<TreeInode::Pointer>& target, const std::string& path) {
@@ -154,7 +160,7 @@ class UnfinishedFileFinder {
     for (const UnfinishedFile& mark : page.files) {
       listed_inodes_.insert(mark.inode);
       // An unfinished import concerns everything below its path.
-      if (IsAtOrBelow(mark.path, path_) || IsAtOrBelow(path_, mark.path)) {
+      if (mark.IsPlaceholder() || IsAtOrBelow(mark.path, path_) || IsAtOrBelow(path_, mark.path)) {
         descriptions_.push_back(DescribeUnfinishedFile(mark));
       } else {
         other_marks_.emplace(mark.inode, mark);
@@ -190,8 +196,18 @@ class UnfinishedFileFinder {
   bool queries_each_file_ = false;
 };
 
-Task<Status> CopyIntoVolume(PosixRuntime& runtime, VolumeTree& volume, TransferOptions options,
-                            CopyProgress& progress) {
+// Copies `source` to `name` in the directory `parent_path`, which is created as with `mkdir -p`.
+Task<Status> CopyBelowPath(VolumeTree& volume, TreeInode& source, PathComponents parent_path, std::string name,
+                           const CopyOptions& options, CopyProgress& progress) {
+  // The owner of the source could replace whatever else these directories get.
+  const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = geteuid(), .group_id = getegid()}};
+  ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer parent, co_await WalkPath(volume, parent_path, &new_directory));
+  co_return co_await TransferTree(source, parent.get(), name, options, progress);
+}
+
+// Sets `mark` to the one that the import has, or would have outside a transaction.
+Task<Status> CopyIntoVolume(PosixRuntime& runtime, VolumeTree& volume, TransferOptions options, CopyProgress& progress,
+                            MarkImport& mark) {
   VolumeClient& client = volume.client;
   ROWAN_CO_ASSIGN_OR_RETURN(PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/false));
@@ -215,23 +231,18 @@ Task<Status> CopyIntoVolume(PosixRuntime& runtime, VolumeTree& volume, TransferO
     }
   }
   // MarkImport gets the full target path, so that importing one file does not end the mark of its directory's import.
-  const std::string target_path = JoinPath(path);
+  mark = MakeImportMark(options.local_path, options.copy.exclude_patterns, JoinPath(path));
   const std::string name = path.empty() ? "." : path.back();
   if (!path.empty()) path.pop_back();
-  // As with `mkdir -p`. The owner of the source could replace whatever else these directories get.
-  const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = geteuid(), .group_id = getegid()}};
-  const bool is_dry_run = options.copy.is_dry_run;
-  const auto parent = co_await WalkPath(volume, path, is_dry_run ? nullptr : &new_directory);
-  if (is_dry_run && parent.code() == ErrorCode::kNotFound) {
-    co_return co_await TransferTree(**source, nullptr, name, options.copy, progress);
-  }
-  ROWAN_CO_RETURN_IF_ERROR(parent);
-  if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
-  Task<Status> copy = TransferTree(**source, parent->get(), name, options.copy, progress);
-  const bool needs_mark = !is_dry_run && !GetBranchTag(volume.root);
-  co_return co_await (!needs_mark ? std::move(copy)
-                                  : RunMarkedImport(client, options.local_path, options.copy.exclude_patterns,
-                                                    target_path, std::move(copy)));
+  const Result<TreeInode::Pointer> parent = co_await WalkPath(volume, path);
+  if (parent.code() != ErrorCode::kNotFound) ROWAN_CO_RETURN_IF_ERROR(parent);
+  if (parent.ok() && !IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
+  // Missing parents are created after the mark, so that a publish counts them as a part of the import.
+  Task<Status> copy = parent.ok() || options.copy.is_dry_run
+                          ? TransferTree(**source, parent.ok() ? parent->get() : nullptr, name, options.copy, progress)
+                          : CopyBelowPath(volume, **source, path, name, options.copy, progress);
+  const bool needs_mark = !options.copy.is_dry_run && !GetBranchTag(volume.root);
+  co_return co_await (needs_mark ? RunMarkedImport(client, mark, std::move(copy)) : std::move(copy));
 }
 
 Task<Status> ImportInTransaction(PosixRuntime& runtime, VolumeTree& volume, TransferOptions options,
@@ -241,9 +252,17 @@ Task<Status> ImportInTransaction(PosixRuntime& runtime, VolumeTree& volume, Tran
   ROWAN_CO_ASSIGN_OR_RETURN(const BegunTransaction transaction,
                             co_await BeginOnVolume(client, {volume.root, user_id, /*ends_with_session=*/true}));
   volume.root = transaction.root;
-  Status status = co_await CopyIntoVolume(runtime, volume, std::move(options), progress);
+  MarkImport mark;
+  Status status = co_await CopyIntoVolume(runtime, volume, std::move(options), progress, mark);
   if (status.ok()) status = co_await CommitAndWait(runtime, client, transaction.id, user_id);
-  if (status.ok()) co_return status;
+  if (status.ok()) {
+    if (client.volume().tree_root) co_return status;
+    // This ends the mark of an import that has failed before transactions became required.
+    mark.is_finished = true;
+    const Status mark_status = (co_await client.Mutate(mark)).status();
+    if (mark_status.ok()) co_return mark_status;
+    co_return MakeError(mark_status.code, "{}; everything was imported", mark_status);
+  }
   const bool is_unknown = status.code == ErrorCode::kOutcomeUnknown;
   co_return MakeError(status.code, "{}; {}", status,
                       is_unknown ? "all or nothing was imported" : "nothing was imported");
@@ -262,7 +281,8 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool&
       co_return co_await ImportInTransaction(runtime, volume, std::move(options), progress);
     }
   }
-  co_return co_await CopyIntoVolume(runtime, volume, std::move(options), progress);
+  MarkImport mark;
+  co_return co_await CopyIntoVolume(runtime, volume, std::move(options), progress, mark);
 }
 
 Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,

@@ -1,6 +1,7 @@
 #include "catalog/releases/publish_controller.h"
 
 #include "base/log.h"
+#include "catalog/releases/publish_policy.h"
 #include "catalog/service/keyed_tasks.h"
 #include "rpc/schema/volume_drain.h"
 #include "runtime/synchronization.h"
@@ -156,7 +157,9 @@ Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPubl
 
 Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, Progress& progress, Duration hold_timeout) {
   Runtime& runtime = replica_.runtime();
-  SnapshotCut cut(replica_.context(), publish, hold_timeout);
+  std::map<VolumeId, std::vector<Version>> released_snapshots;
+  if (publish.refuses_uncommitted_changes) released_snapshots = ListReleasedSnapshots(replica_.state());
+  SnapshotCut cut(replica_.context(), publish, hold_timeout, std::move(released_snapshots));
   const Status hold_status = co_await DrainAndHold(cut, publish, progress);
   Result<std::vector<Version>> snapshots;
   if (hold_status.ok()) snapshots = co_await cut.TakeSnapshots();

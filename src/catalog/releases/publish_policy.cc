@@ -33,6 +33,8 @@ ReleaseNumber FindOriginalRelease(const ChannelRecord& channel, ReleaseNumber nu
 }  // namespace
 
 Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request) {
+  request.refuses_uncommitted_changes &=
+      request.only_paths.empty() && state.topology.HasFeatureVersion(kFeatureVersion6);
   if (!request.only_paths.empty()) {
     if (request.sources.empty() && request.dropped_volumes.empty()) return {};
     return MakeError(ErrorCode::kInvalidArgument,
@@ -67,6 +69,21 @@ Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request)
   return MakeError(ErrorCode::kConflict,
                    "the new release of channel {:?} would lack {}; name every volume of the channel, or pass --drop {}",
                    request.channel, fmt::join(expected_names, ", "), fmt::join(expected_names, " --drop "));
+}
+
+std::map<VolumeId, std::vector<Version>> ListReleasedSnapshots(const CatalogState& state) {
+  std::map<VolumeId, std::vector<Version>> snapshots;
+  for (const auto& [name, channel] : state.channels) {
+    for (const auto& [number, record] : std::views::reverse(channel.releases)) {
+      if (record.is_candidate || number <= channel.last_deleted_number) continue;
+      for (const ReleasedVolume& volume : record.release.volumes) {
+        snapshots[volume.view.volume].push_back(volume.view.snapshot);
+      }
+      // One that is being staged may still be cancelled, and may have dropped a volume.
+      if (record.state != ReleaseState::kStaging) break;
+    }
+  }
+  return snapshots;
 }
 
 Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request) {

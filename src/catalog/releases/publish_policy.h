@@ -14,4 +14,7 @@ Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request)
 // rollbacks go further back, and never return to content that a rollback has replaced.
 Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request);
 
+// For each volume, its snapshots in the channels' current releases and in those that are about to become current.
+std::map<VolumeId, std::vector<Version>> ListReleasedSnapshots(const CatalogState& state);
+
 }  // namespace rowan

@@ -1,5 +1,7 @@
 #include "catalog/releases/snapshot_cut.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "rpc/schema/composite_snapshot.h"
@@ -10,13 +12,22 @@
 #include "runtime/synchronization.h"
 
 namespace rowan {
+namespace {
+
+constexpr size_t kMaxNamedVolumeCount = 8;
+
+}  // namespace
 
 std::string MakeSnapshotName(const std::string& channel, AttemptId attempt) {
   return fmt::format("{}{}/{}", kReleaseSnapshotPrefix, channel, attempt);
 }
 
-SnapshotCut::SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout)
-    : context_(context), publish_(publish), hold_timeout_(hold_timeout) {}
+SnapshotCut::SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout,
+                         std::map<VolumeId, std::vector<Version>> released_snapshots)
+    : context_(context),
+      publish_(publish),
+      hold_timeout_(hold_timeout),
+      released_snapshots_(std::move(released_snapshots)) {}
 
 template <typename Request>
 Task<Result<typename Request::Response>> SnapshotCut::CallShard(const SnapshotSource& source, Request request) {
@@ -26,8 +37,12 @@ Task<Result<typename Request::Response>> SnapshotCut::CallShard(const SnapshotSo
 }
 
 Task<Status> SnapshotCut::HoldVolume(const SnapshotSource& source) {
-  const HoldVolumeRequest request{source.volume.group, source.volume.id, hold_id_, hold_timeout_,
-                                  /*allows_unfinished_files=*/!source.paths.empty()};
+  const HoldVolumeRequest request{source.volume.group,
+                                  source.volume.id,
+                                  hold_id_,
+                                  hold_timeout_,
+                                  /*allows_unfinished_files=*/!source.paths.empty(),
+                                  released_snapshots_[source.volume.id]};
   co_return (co_await CallShard(source, request)).status();
 }
 
@@ -68,7 +83,18 @@ Task<Status> SnapshotCut::HoldVolumes(uint64_t hold_id) {
     if (result.ok() || result.code == ErrorCode::kOutcomeUnknown) resumptions.Spawn(ResumeVolume(*source));
   }
   co_await resumptions.Join();
-  co_return status;
+  std::vector<std::string> refusals;
+  size_t refusal_count = 0;
+  for (const auto& [source, result] : results) {
+    if (result.code == ErrorCode::kNotPermitted && ++refusal_count <= kMaxNamedVolumeCount) {
+      refusals.push_back(result.message);
+    }
+  }
+  if (refusals.empty()) co_return status;
+  if (refusal_count > refusals.size()) {
+    refusals.push_back(fmt::format("so have {} more volumes", refusal_count - refusals.size()));
+  }
+  co_return MakeError(ErrorCode::kNotPermitted, "{}{}", fmt::join(refusals, "; "), kUncommittedChangeAdvice);
 }
 
 Task<Status> SnapshotCut::DrainVolume(const SnapshotSource& source, Duration duration, bool is_last) {

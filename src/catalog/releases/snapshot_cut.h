@@ -27,7 +27,9 @@ class SnapshotCut {
     auto operator<=>(const OpenFile&) const = default;
   };
 
-  SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout);
+  // `released_snapshots` has HoldVolumeRequest::released_snapshots for the volumes that need the check.
+  SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout,
+              std::map<VolumeId, std::vector<Version>> released_snapshots);
 
   // Begins or renews the drains of all live volumes (rpc/schema/volume_drain.h), and completes when they may be held.
   // On an error it ends them.
@@ -37,8 +39,9 @@ class SnapshotCut {
   Task<std::optional<std::string>> FindAbandonedFile();
   // The files of the live volumes that are being written, from the first page of each volume's marks.
   Task<Result<std::set<OpenFile>>> ListOpenFiles();
-  // Holds all live volumes, or on an error none of them. kBusy if one has an unfinished file or another hold. It
-  // creates no snapshot, so the attempt may call it again; it then asks the volume that refused before any other.
+  // Holds all live volumes, or on an error none of them. kNotPermitted, which names each, if some have
+  // uncommitted changes, and otherwise kBusy if one has an unfinished file or another hold. It creates no snapshot, so
+  // the attempt may call it again; it then asks the volume that refused before any other.
   Task<Status> HoldVolumes(uint64_t hold_id);
   // Follows a successful HoldVolumes, and resumes the volumes. Returns the versions in the order of the sources. After
   // an error some snapshots may exist; kConflict means that a hold expired.
@@ -65,6 +68,7 @@ class SnapshotCut {
   NodeContext context_;
   const PendingPublish& publish_;
   Duration hold_timeout_;
+  std::map<VolumeId, std::vector<Version>> released_snapshots_;
   uint64_t hold_id_ = 0;
   std::set<VolumeId> drained_volumes_;
   const SnapshotSource* refusing_source_ = nullptr;

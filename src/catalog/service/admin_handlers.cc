@@ -54,7 +54,8 @@ auto MakeCommand(const PublishReleaseRequest& request) {
                                request.unfinished_file_timeout,
                                request.allows_unfinished_snapshots,
                                request.is_candidate,
-                               request.only_paths};
+                               request.only_paths,
+                               request.refuses_uncommitted_changes};
 }
 
 template <typename Request>

@@ -135,8 +135,9 @@ struct PublishReleaseCommand {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_snapshots = false;
-  bool is_candidate = false;            // Feature version 5.
-  std::vector<PublishPath> only_paths;  // Feature version 5.
+  bool is_candidate = false;                 // Feature version 5.
+  std::vector<PublishPath> only_paths;       // Feature version 5.
+  bool refuses_uncommitted_changes = false;  // Feature version 6.
 };
 
 // Feature version 5.

@@ -162,6 +162,7 @@ struct PendingPublish {
   bool is_candidate = false;
   std::vector<PublishPath> only_paths;
   ReleaseNumber base_number;  // With `only_paths`: the release from which this attempt's `sources` derive.
+  bool refuses_uncommitted_changes = false;  // Feature version 6.
 };
 
 // The snapshots of one attempt, which are to be deleted.

@@ -238,7 +238,8 @@ Status ApplyCommand(ApplyContext& context, const PublishReleaseCommand& command)
                          .unfinished_file_timeout = command.unfinished_file_timeout,
                          .allows_unfinished_snapshots = command.allows_unfinished_snapshots,
                          .is_candidate = command.is_candidate,
-                         .only_paths = command.only_paths};
+                         .only_paths = command.only_paths,
+                         .refuses_uncommitted_changes = command.refuses_uncommitted_changes};
   if (!command.only_paths.empty()) {
     ROWAN_RETURN_IF_ERROR(ValidatePartialPaths(command));
     ROWAN_RETURN_IF_ERROR(ResolvePartialSources(context.state, publish));

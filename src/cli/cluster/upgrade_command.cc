@@ -14,9 +14,15 @@ Status RunUpgrade(const GlobalOptions& options, const NoArguments& /*arguments*/
   const FeatureVersion previous_version = admin->topology().feature_version;
   const FeatureVersion version = std::max(previous_version, kLatestFeatureVersion);
   ROWAN_RETURN_IF_ERROR(admin->CallCatalog(UpgradeClusterRequest{version}));
-  PrintResult(
-      options, {{"previous_feature_version", previous_version.value()}, {"feature_version", version.value()}},
-      fmt::format("The cluster {} has feature version {}.", version == previous_version ? "already" : "now", version));
+  std::string text =
+      fmt::format("The cluster {} has feature version {}.", version == previous_version ? "already" : "now", version);
+  if (previous_version < kFeatureVersion6 && version >= kFeatureVersion6) {
+    text +=
+        "\nFrom now on, `rowan release publish` refuses changes that no transaction or import has made. Give nightly "
+        "jobs that publish such changes --allow-uncommitted, or set ROWAN_ALLOW_UNCOMMITTED=1 for them.";
+  }
+  PrintResult(options, {{"previous_feature_version", previous_version.value()}, {"feature_version", version.value()}},
+              text);
   return {};
 }
 

@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "admin/delegable_client.h"
@@ -101,6 +104,7 @@ struct PublishArguments {
   std::vector<std::string> dropped_volumes;
   Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
   bool allows_unfinished_snapshots = false;
+  bool allows_uncommitted_changes = false;
   bool is_candidate = false;
   bool is_partial = false;
 
@@ -114,12 +118,28 @@ struct PublishArguments {
                          "How long to wait for files that are still being written (default 30)");
     command.AddFlag("--allow-unfinished", allows_unfinished_snapshots,
                     "Publish each VOLUME@SNAPSHOT even if it contains unfinished files");
+    command.AddFlag("--allow-uncommitted", allows_uncommitted_changes,
+                    "Also publish changes that no transaction or import has made (or ROWAN_ALLOW_UNCOMMITTED=1)");
     command.AddFlag("--only", is_partial, "Each argument is a VOLUME:PATH; all else stays as in the current release");
     command.AddFlag("--candidate", is_candidate, "Stage it for test jobs; `release activate` makes it current");
   }
 };
 
+Result<bool> ReadAllowUncommittedVariable() {
+  const char* const variable = std::getenv("ROWAN_ALLOW_UNCOMMITTED");
+  const std::string_view value = variable != nullptr ? variable : "";
+  if (value.empty() || value == "0" || value == "1") return value == "1";
+  return MakeError(ErrorCode::kInvalidArgument, "ROWAN_ALLOW_UNCOMMITTED must be 0 or 1, not {:?}", value);
+}
+
+Status SendPublish(const GlobalOptions& options, AdminClient& admin, PublishReleaseRequest request) {
+  request.request_id = admin.CreateRequestId();
+  ROWAN_RETURN_IF_ERROR(CallDelegable(admin, request));
+  return FollowPublish(options, admin, request.request_id, request.channel, request.is_candidate);
+}
+
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const bool is_allowed_by_variable, ReadAllowUncommittedVariable());
   ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   if (arguments.is_candidate) ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--candidate"));
   if (arguments.is_partial) {
@@ -128,12 +148,13 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
     }
     ROWAN_RETURN_IF_ERROR(CheckFeatureVersion5(*admin, "--only"));
   }
-  PublishReleaseRequest request{.request_id = admin->CreateRequestId(),
-                                .channel = arguments.channel,
-                                .unfinished_file_timeout = arguments.unfinished_file_timeout,
-                                .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
-                                .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()},
-                                .is_candidate = arguments.is_candidate};
+  PublishReleaseRequest request{
+      .channel = arguments.channel,
+      .unfinished_file_timeout = arguments.unfinished_file_timeout,
+      .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
+      .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()},
+      .is_candidate = arguments.is_candidate,
+      .refuses_uncommitted_changes = !arguments.allows_uncommitted_changes && !is_allowed_by_variable};
   for (const std::string& text : arguments.volumes) {
     ROWAN_ASSIGN_OR_RETURN(const VolumeLocation location, ParseVolumeLocation(text));
     const auto& [volume_name, snapshot_name] = location.reference;
@@ -146,8 +167,15 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
       request.only_paths.push_back({volume_name, *location.path});
     }
   }
-  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
-  return FollowPublish(options, *admin, request.request_id, arguments.channel, arguments.is_candidate);
+  const Status status = SendPublish(options, *admin, request);
+  // The question needs somebody who sees it.
+  if (!status.message.ends_with(kUncommittedChangeAdvice) || isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) {
+    return status;
+  }
+  const std::string refusal = status.message.substr(0, status.message.size() - kUncommittedChangeAdvice.size());
+  ROWAN_RETURN_IF_ERROR(ConfirmAction(refusal + "\nAre these changes complete? Publish them?", /*is_confirmed=*/false));
+  request.refuses_uncommitted_changes = false;
+  return SendPublish(options, *admin, std::move(request));
 }
 
 struct ActivateArguments {

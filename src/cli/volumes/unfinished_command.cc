@@ -102,7 +102,7 @@ Result<std::vector<UnfinishedFile>> SelectByPath(AdminClient& admin, ViewReader&
   const std::string absolute_path = fmt::format("/{}", fmt::join(names, "/"));
   const Result<Attributes> found = admin.runtime().Run(reader.ResolvePath(absolute_path));
   std::erase_if(files, [&](const UnfinishedFile& file) {
-    if (!file.inode) return file.path != absolute_path;
+    if (!file.inode) return file.path != (file.IsPlaceholder() ? path : absolute_path);
     return found.ok() ? file.inode != found->inode : path != fmt::format("inode:{}", file.inode.value());
   });
   if (!files.empty()) return files;

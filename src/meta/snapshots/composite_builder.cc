@@ -73,7 +73,9 @@ Task<Result<Version>> CompositeBuilder::Build(ComposeSnapshotRequest request) {
   };
   ROWAN_CO_ASSIGN_OR_RETURN(
       volume::Overrides overrides,
-      co_await volume::PlanComposite(read_history, {composite, inputs[0], inputs[1], request.paths}));
+      co_await volume::PlanComposite(read_history,
+                                     {composite, inputs[0], inputs[1], request.paths,
+                                      /*records_transactions=*/shard_.GetFeatureVersion() >= kFeatureVersion6}));
   for (bool is_last = false; !is_last;) {
     ExtendCompositeCommand command{volume, composite};
     for (size_t byte_count = 0;

@@ -45,7 +45,14 @@ struct PublishReleaseRequest {
   bool is_candidate = false;
   // In place of `sources`: the release is the current one, with these paths as they are in the live volumes.
   std::vector<PublishPath> only_paths;
+  // The publish fails, with a message that ends in kUncommittedChangeAdvice, if a live volume has changed outside a
+  // transaction or a finished import since its last full release. Ignored before feature version 6.
+  bool refuses_uncommitted_changes = false;
 };
+
+inline constexpr std::string_view kUncommittedChangeAdvice =
+    "; if these changes are complete, pass --allow-uncommitted or publish a snapshot as VOLUME@SNAPSHOT, and to avoid "
+    "this question make changes with `rowan transaction run` or `rowan import`";
 
 // Starts a publish of an earlier release's content, under a new number (I10).
 struct RollBackReleaseRequest {

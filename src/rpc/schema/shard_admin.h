@@ -62,6 +62,9 @@ struct HoldVolumeRequest {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_files = false;  // For a partial release, which checks its own paths. Feature version 5.
+  // If set: kNotPermitted, with paths, if the volume has changed outside a transaction or an import since the newest of
+  // these snapshots, or for a partial release since its base. Feature version 6.
+  std::vector<Version> released_snapshots;
 };
 
 // Ends the hold `hold_id`, if it still lasts, and keeps it from beginning later.

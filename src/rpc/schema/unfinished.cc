@@ -3,6 +3,11 @@
 namespace rowan {
 
 std::string DescribeUnfinishedFile(const UnfinishedFile& file) {
+  if (file.IsPlaceholder()) {
+    return file.host_name == kOmittedFilesHost
+               ? "the clone is still searching for the unfinished files that it has inherited"
+               : "more imports were unfinished than a snapshot lists, so any path may be partial (the mark \"*\")";
+  }
   const std::string_view activity = file.inode ? "writing" : "importing";
   switch (file.cause) {
     case UnfinishedCause::kOpen:

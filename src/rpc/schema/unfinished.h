@@ -23,8 +23,16 @@ enum class UnfinishedCause : uint8_t {
   kWriteBackFailed,
 };
 
+// The path of an import mark that stands for the marks that a full list has omitted. It concerns every path, and no
+// import ends it. Its host name says what was omitted.
+inline constexpr char kPlaceholderMarkPath[] = "*";
+inline constexpr char kOmittedImportsHost[] = "(snapshot)";  // Only an AcceptUnfinishedRequest ends it.
+inline constexpr char kOmittedFilesHost[] = "(clone)";       // It ends once the clone has found its marked files.
+
 struct UnfinishedFile {
   using Format = FrozenValueFormat;
+  bool IsPlaceholder() const { return !inode && path == kPlaceholderMarkPath; }
+
   InodeId inode;     // InodeId() for an import, of the tree at `path`.
   std::string path;  // Of a file with several links, the newest.
   std::string host_name;
@@ -33,12 +41,17 @@ struct UnfinishedFile {
   bool operator==(const UnfinishedFile&) const = default;
 };
 
+inline UnfinishedFile MakePlaceholderMark(std::string host_name) {
+  return {InodeId(), kPlaceholderMarkPath, std::move(host_name), UnfinishedCause::kSessionEnded};
+}
+
 struct UnfinishedPage {
   std::vector<UnfinishedFile> files;  // A file appears once for each of its marks.
   std::string next_cursor;            // Empty after the last page. An earlier page may have no files.
 };
 
-// Lists the imports, and then the files. A snapshot keeps only the first page of its volume's list.
+// Lists the imports, and then the files. A snapshot keeps only the first page of its volume's list, and adds a
+// placeholder if that may omit an import.
 struct ListUnfinishedQuery {
   using Answer = UnfinishedPage;
   bool omits_open_files = false;

@@ -10,6 +10,7 @@
 #include "volume/map/reclamation.h"
 #include "volume/map/record_preloader.h"
 #include "volume/operations/cache_locks.h"
+#include "volume/operations/link_names.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
@@ -70,6 +71,10 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
   if (visible == nullptr || visible->attributes.content_version != restored.attributes.content_version) {
     restored.attributes.content_version = header.version;
     restored.attributes.change_time = context.time;
+  }
+  // In a snapshot from before feature version 5, the most recent link may be gone. Its directory would be charged.
+  if (context.feature_version >= kFeatureVersion6 && !restored.earlier_links.empty()) {
+    UseRemainingLink(volume, restored, target);
   }
   // A mirror must equal its source.
   if (IsLinked(visible) && !header.backup.revert->next_mirror) restored.quota_bytes = visible->quota_bytes;
@@ -202,8 +207,8 @@ Status FinishRevert(const OperationContext& context, const Revert& revert) {
   if (revert.is_demotion && has_feature_version_4) {
     DeleteMirroredSettings(volume);
   }
-  const UnfinishedList* unfinished = volume.map.Find<UnfinishedList>(revert.target, InodeId());
-  ReplaceImportMarks(volume, unfinished != nullptr ? unfinished->files : std::vector<UnfinishedFile>());
+  RestoreImportMarks(volume, volume.map.Find<UnfinishedList>(revert.target, InodeId()), /*needs_file_search=*/false,
+                     context.feature_version);
   volume.map.history().RemoveSnapshotReference(revert.source);
   volume.map.history().RemoveSnapshotReference(revert.target);
   PublishStagedChanges(context);

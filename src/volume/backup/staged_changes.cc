@@ -5,6 +5,7 @@
 #include "volume/operations/directory_accounts.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/snapshots.h"
+#include "volume/operations/uncommitted_changes.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/tree/hidden_trees.h"
 #include "volume/tree/tree_jobs.h"
@@ -22,6 +23,8 @@ void PublishStagedChanges(const OperationContext& context) {
   ++volume.header.version;
   ResolveDirectoryCycles(volume);
   ReloadHiddenDirectory(volume);
+  const std::optional<Revert>& revert = volume.header.backup.revert;
+  if (!revert || !revert->is_demotion) RecordUncommittedEvent(volume, revert ? "a revert" : "an update as a mirror");
   RecordGap(context, volume.header.backup.revert ? "the volume has been reverted" : "a mirror round has been applied");
 }
 

@@ -41,6 +41,11 @@ struct InodeChange {
   }
   bool IsRemoved() const { return !IsLinked(&own.value); }
   Cached<Inode>& LoadLive() const { return map.Load<Inode>(id); }
+  // The parent that a directory has after the merge. The result is the same before, during and after it.
+  InodeId GetMergedParent() const {
+    const bool has_own_parent = own.exists() && (base == nullptr || (!IsRemoved() && IsMoved()));
+    return has_own_parent ? RemoveBranchTag(own->parent) : LoadLive()->parent;
+  }
 
   // The rest requires `base`.
   bool HasOwnData() const {

@@ -80,9 +80,9 @@ void BranchMerger::MergeInode(const InodeChange& change) {
       changes_.names[own->id()].insert(kMovedDirectoryName);
     }
   } else if (own->entry_count == change.base->entry_count &&
-             own->attributes.link_count == change.base->attributes.link_count &&
-             !IsAtOrBelow(volume_.map, Version(), change.id, branch_.root)) {
-    return;  // Likewise, if another has moved it out of the branch's directory.
+             own->attributes.link_count == change.base->attributes.link_count && !EndsBelowRoot(change.id)) {
+    // Another has moved it out of the branch's directory, so the validation has allowed no change but of its times.
+    return;
   }
   if (change.IsRemoved()) return UnlinkStagedInode(context_, change.id);
 
@@ -93,6 +93,16 @@ void BranchMerger::MergeInode(const InodeChange& change) {
   volume_.SetUnchargedBytes(own.value, own->attributes.allocated_bytes);
   volume_.UpdateDirectoryCharge(own);
   volume_.map.Save(own);
+}
+
+bool BranchMerger::EndsBelowRoot(InodeId directory) {
+  // The live parents may be partly merged, so this misses a directory below one that the branch has created or moved.
+  if (context_.feature_version < kFeatureVersion6) return IsAtOrBelow(volume_.map, Version(), directory, branch_.root);
+  for (std::set<InodeId> descendants; directory != branch_.root;) {
+    if (!directory || directory == kRootInode || !descendants.insert(directory).second) return false;
+    directory = InodeChange(volume_.map, branch_, AddBranchTag(commit_.tag, directory)).GetMergedParent();
+  }
+  return true;
 }
 
 void BranchMerger::MergeDirectory(const InodeChange& change, Inode& live) {

@@ -21,6 +21,8 @@ class BranchMerger {
   size_t MergeChunk(const RecordKey& key);
   void MergeEntry(const RecordKey& key);
   void MergeInode(const InodeChange& change);
+  // Whether the untagged `directory` is at or below the branch's root after the merge.
+  bool EndsBelowRoot(InodeId directory);
   void MergeDirectory(const InodeChange& change, Inode& live);
   void MergeFile(const InodeChange& change, Inode& live);
   void CopyPermissions(const Inode& own, Inode& live);

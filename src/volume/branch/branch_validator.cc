@@ -18,6 +18,7 @@
 namespace rowan::volume {
 namespace {
 
+constexpr size_t kMaxExaminedChangeCount = 16384;
 constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
 
@@ -35,7 +36,8 @@ BranchValidator::BranchValidator(const OperationContext& context, CommitProgress
     : volume_(context.volume),
       commit_(commit),
       branch_(volume_.header.map.branches.branches.at(commit.tag)),
-      recalled_inode_(recalled_inode) {}
+      recalled_inode_(recalled_inode),
+      feature_version_(context.feature_version) {}
 
 std::optional<size_t> BranchValidator::Check(const RecordKey& key) {
   work_count_ = 1;
@@ -119,15 +121,46 @@ bool BranchValidator::CheckFile(const InodeChange& change) {
     if (is_leased && RequestRecall(change.id)) return false;
     if (IsLocked(change)) Report(CommitProblemKind::kLocked, own.value);
     if (!change.IsRemoved()) {
-      // The recorded name of a file with several links may have been outside the root all along.
-      const std::optional<LinkName> link = FindLinkName(volume_, own.value);
-      if (link && IsBelowRoot(link->parent)) CheckLocation(link->parent);
+      CheckLinkLocations(change);
       CheckLiveLinks(live);
       CheckOwnerQuota(change);
     }
   }
   CheckMarks(change);
   return true;
+}
+
+// The shard does not know by which name the branch has reached the file. One outside the root cannot have been used.
+void BranchValidator::CheckLinkLocations(const InodeChange& change) {
+  const Inode& own = change.own.value;
+  std::vector<LinkName> links = ListLinkNames(volume_, own);
+  if (feature_version_ < kFeatureVersion6) {
+    links.clear();
+    if (std::optional<LinkName> link = FindLinkName(volume_, own)) links.push_back(*std::move(link));
+  } else if (!AreAllLinksRecorded(volume_, own)) {
+    CheckChangedDirectories(own);
+  }
+  for (const LinkName& link : links) {
+    if (IsBelowRoot(link.parent)) CheckLocation(link.parent);
+  }
+}
+
+void BranchValidator::CheckChangedDirectories(const Inode& file) {
+  if (std::exchange(has_checked_changed_directories_, true)) return;
+  CheckLocation(AddBranchTag(commit_.tag, branch_.root));
+  const std::vector<StoredPair> rows =
+      ListStored(volume_.store(), volume_.MakeKey(VolumeTable::kCreations, branch_.base + 1),
+                 volume_.MakeKey(VolumeTable::kCreations).GetPrefixEnd(), kMaxExaminedChangeCount);
+  if (rows.size() == kMaxExaminedChangeCount) return Report(CommitProblemKind::kChanged, file);
+  for (const StoredPair& row : rows) {
+    const RecordKey key = ReadTrailingRecordKey(row.key);
+    const Inode* base = key.kind == RecordKind::kInode ? volume_.map.FindInBase<Inode>(branch_, key.inode) : nullptr;
+    if (base != nullptr && base->IsDirectory() && IsLinked(&volume_.map.Load<Inode>(key.inode).value) &&
+        IsAtOrBelow(volume_.map, branch_.base, key.inode, branch_.root)) {
+      CheckAccess(key.inode, /*changes_entries=*/false);
+    }
+  }
+  work_count_ += rows.size();
 }
 
 // The branch's own names do not show that another has moved the file's directory out: it may have added one.
@@ -190,8 +223,7 @@ void BranchValidator::CheckLocation(InodeId directory, bool changes_entries) {
     }
     if (id == kRootInode) return report(CommitProblemKind::kMovedOut);
     if (!descendants.insert(id).second) return report(CommitProblemKind::kCycle);
-    const bool has_own_parent = is_created || (!change.IsRemoved() && change.IsMoved());
-    id = has_own_parent ? RemoveBranchTag(change.own->parent) : change.LoadLive()->parent;
+    id = change.GetMergedParent();
   }
 }
 

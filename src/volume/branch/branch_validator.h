@@ -27,6 +27,9 @@ class BranchValidator {
   void CheckDirectory(const InodeChange& change);
   // Returns false as Check returns nothing.
   bool CheckFile(const InodeChange& change);
+  void CheckLinkLocations(const InodeChange& change);
+  // For a file that may have a name anywhere: checks every directory below the root that has changed since the base.
+  void CheckChangedDirectories(const Inode& file);
   void CheckLiveLinks(const Inode& live);
   void CheckMarks(const InodeChange& change);
   void CheckOwnerQuota(const InodeChange& change);
@@ -50,7 +53,9 @@ class BranchValidator {
   CommitProgress& commit_;
   const Branch& branch_;
   const InodeId recalled_inode_;
+  const FeatureVersion feature_version_;
   InodeId last_located_directory_;
+  bool has_checked_changed_directories_ = false;
   size_t work_count_ = 0;
 };
 

@@ -54,19 +54,16 @@ VolumeHeader MakeCloneHeader(LiveVolume& source, Version base) {
 }
 
 // An inherited inode shows its mark (I17), but publishes and `volume unfinished` read the rows.
-void InheritMarks(LiveVolume& source, Version base, LiveVolume& clone) {
+void InheritMarks(LiveVolume& source, Version base, LiveVolume& clone, FeatureVersion feature_version) {
   const UnfinishedList* list = source.map.Find<UnfinishedList>(base, InodeId());
   if (list == nullptr) return;
-  std::vector<UnfinishedFile> marks = list->files;
-  for (const UnfinishedFile& mark : marks) {
+  for (const UnfinishedFile& mark : list->files) {
     const Inode* file = mark.inode ? source.map.Find<Inode>(base, mark.inode) : nullptr;
     if (!IsLinked(file)) continue;
     Inode inherited = clone.map.Load<Inode>(mark.inode).value;
     ReplaceMarks(clone, inherited, FindSnapshotMark(source.map, base, *file));
   }
-  // A full list may omit files, for which the mark of an import of the root stands.
-  if (marks.size() >= kMarksPerPage) marks.push_back({InodeId(), "/", "(clone)"});
-  ReplaceImportMarks(clone, marks);
+  RestoreImportMarks(clone, list, /*needs_file_search=*/true, feature_version);
 }
 
 }  // namespace
@@ -77,6 +74,8 @@ Status CreateClone(LiveShard& shard, const OperationContext& context, const Crea
     return found.status();
   }
   LiveVolume& source = context.volume;
+  // TrimPurgedSource has replaced the live records with older ones.
+  if (source.header.map.is_purged) return MakeError(ErrorCode::kNotFound, "the source has been purged");
   if (source.header.map.history.ancestors.size() >= kMaxAncestorCount) {
     return MakeError(ErrorCode::kTooLarge,
                      "the source is a clone of generation {}, which is the limit; clone a copy of it",
@@ -95,9 +94,10 @@ Status CreateClone(LiveShard& shard, const OperationContext& context, const Crea
   // The other inherited removals change no attribute, and wait for CountDirectoryInodes.
   clone.header.files_with_estimated_allocation = std::exchange(usage->estimated_files, {});
   for (const InodeId file : clone.header.files_with_estimated_allocation) clone.QueueRemovals(file);
+  usage->whole_transactions.clear();
   clone.header.usage = usage.value;
   clone.map.Save(usage);
-  InheritMarks(source, base, clone);
+  InheritMarks(source, base, clone, context.feature_version);
   ReloadHiddenDirectory(clone);
   return {};
 }
@@ -115,6 +115,7 @@ void DetachClone(LiveShard& shard, const LiveVolume& volume) {
 void TrimPurgedSource(const OperationContext& context) {
   LiveVolume& volume = context.volume;
   VolumeHeader& header = volume.header;
+  if (context.feature_version >= kFeatureVersion6) header.map.is_purged = true;
   header.backup.schedule.reset();
   for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, /*lists_deleted=*/false)) {
     std::ignore = DeleteNamedSnapshot(volume, {.name = snapshot.name});

@@ -70,7 +70,7 @@ bool Merge(const OperationContext& context, CommitProgress& commit, size_t budge
   BranchMerger merger(context, commit);
   VisitRecords(volume, commit, budget, [&](const RecordKey& key) { return merger.Merge(key); });
   const OpenTransaction& transaction = volume.header.transactions.open_transactions.at(commit.tag);
-  LogCommittedInodes(volume, transaction, merger.TakeChanges());
+  LogCommittedInodes(volume, transaction, merger.TakeChanges(), context.feature_version);
   if (commit.cursor != kEndRecordKey) return false;
   uint64_t& index = commit.merged_audit_record_count;
   if (!has_merged_records && transaction.audit_record_count > budget) return false;

@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <set>
 
-#include "volume/branch/snapshot_trees.h"
 #include "volume/branch/split_detector.h"
 #include "volume/map/incomplete_inodes.h"
 
@@ -14,7 +13,8 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kRecordsPerRead = 128;
-constexpr size_t kLogRowsPerRead = 16;
+constexpr size_t kLogRowsPerRead = 1;
+constexpr size_t kMaxWholeTransactionCount = 16384;
 constexpr size_t kMaxInodeCount = 2'000'000;
 constexpr size_t kMaxOverrideBytes = 512 * kMiB;
 
@@ -38,6 +38,13 @@ Result<std::vector<Path>> NormalizePaths(const std::vector<std::string>& texts) 
   return paths;
 }
 
+// The names that an inode has at the paths.
+struct LinkCounts {
+  uint64_t base_count = 0;
+  uint64_t source_count = 0;
+  LinkName source_link;  // One of them, as the composite snapshot has it.
+};
+
 // One inode in the base and in the source.
 struct InodePair {
   InodeId id;
@@ -52,11 +59,16 @@ class CompositePlanner {
 
   Task<Result<Overrides>> Run() {
     ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<Path> paths, NormalizePaths(recipe_.paths));
-    ROWAN_CO_RETURN_IF_ERROR(co_await CheckImports(paths));
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        unfinished_list_, co_await Read([&](RecordHistory& history) {
+          return ReadRecord<UnfinishedList>(history, recipe_.source, InodeId()).value_or(UnfinishedList());
+        }));
+    ROWAN_CO_RETURN_IF_ERROR(CheckImportPaths(paths));
     ROWAN_CO_ASSIGN_OR_RETURN(usage_, co_await Read([&](RecordHistory& history) {
                                 return ReadRecord<Usage>(history, recipe_.base, InodeId()).value_or(Usage());
                               }));
     for (const Path& path : paths) ROWAN_CO_RETURN_IF_ERROR(co_await ReplacePath(path));
+    ROWAN_CO_RETURN_IF_ERROR(CheckImportRoots());
     for (auto next = links_.begin(); next != links_.end();) {
       std::vector<InodeId> ids;
       for (; next != links_.end() && ids.size() < kRecordsPerRead; ++next) ids.push_back(next->first);
@@ -64,9 +76,10 @@ class CompositePlanner {
       for (const InodePair& pair : pairs) ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceInode(pair));
     }
     for (const auto& [id, directory] : parents_) SetOverride({RecordKind::kInode, id}, EncodeToString(directory));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckTransactions());
     SetOverride({RecordKind::kUsage}, EncodeToString(usage_));
-    ROWAN_CO_RETURN_IF_ERROR(co_await CheckTransactions(paths));
     ROWAN_CO_RETURN_IF_ERROR(co_await CopyBaseOverrides());
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckBalance());
     co_return std::move(overrides_);
   }
 
@@ -90,7 +103,7 @@ class CompositePlanner {
   }
 
   Task<Result<std::optional<Inode>>> ReadChild(Version snapshot, InodeId directory, const std::string& name) {
-    return Read([=](RecordHistory& history) { return LookUpChild(history, snapshot, directory, name); });
+    return Read([=](RecordHistory& history) { return SnapshotTree{history, snapshot}.LookUpChild(directory, name); });
   }
 
   Task<Result<std::string>> ReadPath(Version snapshot, InodeId id) {
@@ -120,21 +133,35 @@ class CompositePlanner {
     usage_.used_bytes += sign * inode->GetChargedBytes();
   }
 
-  Task<Status> CheckImports(const std::vector<Path>& paths) {
-    ROWAN_CO_ASSIGN_OR_RETURN(
-        const UnfinishedList list, co_await Read([&](RecordHistory& history) {
-          return ReadRecord<UnfinishedList>(history, recipe_.source, InodeId()).value_or(UnfinishedList());
-        }));
-    unfinished_files_ = list.files;
-    for (const UnfinishedFile& mark : unfinished_files_) {
-      if (mark.inode) continue;
+  Status CheckImportPaths(const std::vector<Path>& paths) const {
+    for (const UnfinishedFile& mark : unfinished_list_.ListImports(recipe_.list_bounds.mark_count)) {
+      // The marks of files are checked by their inodes, which needs no list.
+      if (mark.IsPlaceholder() && mark.host_name == kOmittedFilesHost) continue;
       const Path import_path = SplitPath(mark.path);
       const auto overlaps = [&](const Path& path) {
         return StartsWith(path, import_path) || StartsWith(import_path, path);
       };
-      if (std::ranges::any_of(paths, overlaps)) co_return MakeUnfinishedError(mark);
+      // An import whose roots are unknown may have been moved to any path.
+      if (!unfinished_list_.import_roots.contains(mark.path) || std::ranges::any_of(paths, overlaps)) {
+        return MakeUnfinishedError(mark);
+      }
     }
-    co_return {};
+    return {};
+  }
+
+  // For the imports that have been moved to the paths, or above them. Requires `links_` and `ancestors_`.
+  Status CheckImportRoots() const {
+    const auto is_published = [&](InodeId root) {
+      return ancestors_.contains(root) || (links_.contains(root) && links_.at(root).source_count > 0);
+    };
+    for (const UnfinishedFile& mark : unfinished_list_.files) {
+      const auto roots = unfinished_list_.import_roots.find(mark.path);
+      if (!mark.inode && roots != unfinished_list_.import_roots.end() &&
+          std::ranges::any_of(roots->second, is_published)) {
+        return MakeUnfinishedError(mark);
+      }
+    }
+    return {};
   }
 
   // Only waiting for an open file can help.
@@ -144,8 +171,8 @@ class CompositePlanner {
   }
 
   Task<Status> RefuseUnfinishedFile(InodeId id) {
-    const auto mark = std::ranges::find(unfinished_files_, id, &UnfinishedFile::inode);
-    if (mark != unfinished_files_.end()) co_return MakeUnfinishedError(*mark);
+    const auto mark = std::ranges::find(unfinished_list_.files, id, &UnfinishedFile::inode);
+    if (mark != unfinished_list_.files.end()) co_return MakeUnfinishedError(*mark);
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string path, co_await ReadPath(recipe_.source, id));
     co_return MakeError(ErrorCode::kBusy, "{:?} is unfinished", path);
   }
@@ -193,6 +220,12 @@ class CompositePlanner {
         co_return MakeError(ErrorCode::kNotDirectory, "{:?} of {:?} is not a directory in the current release",
                             path[index], FormatPath(path));
       }
+      const InodeId source_id = index < source_inodes.size() ? source_inodes[index].id() : InodeId();
+      if (!base || base->id() != source_id) {
+        const ChangedAncestor ancestor{{path.begin(), path.begin() + index + 1}, /*is_added=*/!base};
+        if (base) changed_ancestors_[base->id()] = ancestor;
+        if (source_id) changed_ancestors_.try_emplace(source_id, ancestor);
+      }
       if (!base) ROWAN_CO_RETURN_IF_ERROR(co_await AddAncestor({parent, path[index]}, source_inodes[index]));
       parent = base ? base->id() : source_inodes[index].id();
       ancestors_.insert(parent);
@@ -207,7 +240,7 @@ class CompositePlanner {
   // Adds a directory above a path, which the base lacks, without its entries.
   Task<Status> AddAncestor(LinkName link, Inode directory) {
     const InodeId id = directory.id();
-    if (parents_.contains(id) && changes_.contains(id)) co_return {};
+    if (!added_ancestors_.insert(id).second) co_return {};
     ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodePair> pairs, co_await ReadInodePairs({id}));
     if (CountNames(pairs.front().base) > 0) co_return co_await RefuseSharedInode(id, link);
     ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceEntry(link, std::nullopt, directory));
@@ -215,8 +248,8 @@ class CompositePlanner {
     directory.entry_count = 0;
     directory.attributes.link_count = 2;
     directory.attributes.content_version = recipe_.composite;
+    CountUsage(pairs.front().base, -1);  // The base may have it unlinked, and not yet freed.
     CountUsage(directory, 1);
-    changes_[id] = {};
     ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceRecords(RecordKind::kXattrs, id, recipe_.source));
     parents_[id] = std::move(directory);
     co_return {};
@@ -246,18 +279,19 @@ class CompositePlanner {
   }
 
   Task<Status> CountTrees(std::optional<Inode> base, std::optional<Inode> source, LinkName link) {
-    if (base) ROWAN_CO_RETURN_IF_ERROR(co_await CountLinks(recipe_.base, *base, link));
-    if (source) ROWAN_CO_RETURN_IF_ERROR(co_await CountLinks(recipe_.source, *source, link));
+    if (base) ROWAN_CO_RETURN_IF_ERROR(co_await CountLinks(/*is_source=*/false, *base, link));
+    if (source) ROWAN_CO_RETURN_IF_ERROR(co_await CountLinks(/*is_source=*/true, *source, link));
     co_return {};
   }
 
-  // Fills `links_` for the tree of `root`.
-  Task<Status> CountLinks(Version snapshot, const Inode& root, const LinkName& root_link) {
+  // Fills `links_` for the tree of `root`. During a revert, the base and the source may be one snapshot.
+  Task<Status> CountLinks(bool is_source, const Inode& root, const LinkName& root_link) {
+    const Version snapshot = is_source ? recipe_.source : recipe_.base;
     std::vector<RecordKey> cursors;
     const auto add_link = [&](const Inode& inode, LinkName link) {
       LinkCounts& links = links_[inode.id()];
-      ++(snapshot == recipe_.base ? links.base_count : links.source_count);
-      if (snapshot == recipe_.source) links.source_link = std::move(link);
+      ++(is_source ? links.source_count : links.base_count);
+      if (is_source) links.source_link = std::move(link);
       if (inode.entry_count > 0) cursors.push_back({RecordKind::kEntry, inode.id()});
       return inode.lacks_records ? MakeMissingRecordsError(inode.id()) : Status();
     };
@@ -286,15 +320,10 @@ class CompositePlanner {
   }
 
   // Whether only the names of a file have changed.
-  Task<Result<bool>> CompareContent(const Inode& base, const Inode& source) {
-    if (base.IsDirectory() || !HaveSamePermissions(base, source) || base.map_version != source.map_version ||
-        base.attributes.size != source.attributes.size ||
-        base.attributes.modification_time != source.attributes.modification_time) {
-      co_return false;
-    }
-    co_return co_await Read([&](RecordHistory& history) {
-      return ReadRecord<Xattrs>(history, recipe_.base, base.id()).value_or(Xattrs()).values ==
-             ReadRecord<Xattrs>(history, recipe_.source, base.id()).value_or(Xattrs()).values;
+  Task<Result<bool>> CompareContent(const InodePair& pair) {
+    return Read([this, &pair](RecordHistory& history) {
+      return !pair.base->IsDirectory() &&
+             HaveSameContent({history, recipe_.base}, pair.base, {history, recipe_.source}, pair.source);
     });
   }
 
@@ -302,20 +331,16 @@ class CompositePlanner {
     const auto& [id, base, source] = pair;
     const LinkCounts& links = links_.at(id);
     const uint64_t outside_count = CountNames(base) - links.base_count;
-    // Compaction changes the records of a file, but not its content version.
-    const bool is_unchanged =
+    const bool has_same_version =
         CountNames(base) > 0 && source && base->attributes.content_version == source->attributes.content_version;
+    // Compaction changes the records of a file, but not its content version. A directory is always compared, because a
+    // commit before feature version 6 could change its entries and keep that version.
+    const bool is_unchanged = has_same_version && !source->IsDirectory();
     const bool is_kept = links.source_count > 0;
     if (is_kept && !source->writers.empty()) co_return co_await RefuseUnfinishedFile(id);
-    bool is_outdated = false;  // The names outside the paths keep a content that has changed.
-    if (outside_count > 0 && CountNames(source) > 0 && (!is_unchanged || source->IsDirectory())) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_equal, co_await CompareContent(*base, *source));
-      if (!is_equal && is_kept) co_return co_await RefuseSharedInode(id, links.source_link);
-      is_outdated = !is_equal;
-    }
-    if (!is_unchanged || links.base_count != links.source_count) {
-      changes_[id] = {base ? base->attributes.content_version : Version(),
-                      is_outdated || outside_count != CountNames(source) - links.source_count};
+    if (is_kept && outside_count > 0 && !is_unchanged) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_equal, co_await CompareContent(pair));
+      if (!is_equal) co_return co_await RefuseSharedInode(id, links.source_link);
     }
 
     const bool keeps_records = outside_count > 0 || (is_kept && is_unchanged);
@@ -330,13 +355,24 @@ class CompositePlanner {
       result->parent = links.source_link.parent;
       result->name = links.source_link.name;
     }
+    if (!keeps_records) {
+      const size_t override_count = overrides_.size();
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceContent(id, base, result));
+      if (result && has_same_version && overrides_.size() > override_count) {
+        result->attributes.content_version = recipe_.composite;
+      }
+    }
     const auto encode = [](const std::optional<Inode>& inode) {
       return inode ? std::optional(EncodeToString(*inode)) : std::nullopt;
     };
     if (std::optional<std::string> payload = encode(result); payload != encode(base)) {
       SetOverride({RecordKind::kInode, id}, std::move(payload));
     }
-    if (keeps_records) co_return {};
+    co_return {};
+  }
+
+  // Replaces the chunks, entries and xattrs of `base` with those of the source, or deletes them if `result` is absent.
+  Task<Status> ReplaceContent(InodeId id, const std::optional<Inode>& base, const std::optional<Inode>& result) {
     CountUsage(base, -1);
     CountUsage(result, 1);
     if (result && !result->removals.empty()) usage_.estimated_files.insert(id);
@@ -399,23 +435,60 @@ class CompositePlanner {
     }
   }
 
-  Task<Status> CheckTransactions(const std::vector<Path>& paths) {
-    const SplitDetector detector(recipe_.base, recipe_.source, paths, links_, changes_);
+  // Adds to Usage::whole_transactions. A transaction that it omits is checked again, which can only refuse more.
+  Task<Status> CheckTransactions() {
+    std::set<TransactionId>& whole_transactions = usage_.whole_transactions;
     std::set<TransactionId> added_transactions;
+    Status ancestor_status;
+    const auto may_differ = [&](InodeId id) {
+      return id == kRootInode || links_.contains(id) || ancestors_.contains(id) ||
+             overrides_.contains({RecordKind::kInode, id});
+    };
+    const auto make_detector = [&](RecordHistory& history, const CommittedInodes& row) {
+      return SplitDetector(history, recipe_.base, recipe_.source, overrides_, row);
+    };
     ROWAN_CO_RETURN_IF_ERROR(co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
-      ROWAN_CO_RETURN_IF_ERROR(co_await Check(
-          [&](RecordHistory& history) { return detector.CheckAncestorsAreUnmoved(history, row, ancestors_); }));
-      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_added, co_await Read([&](RecordHistory& history) {
-                                  return detector.AddsAnyChange(history, row);
-                                }));
-      if (is_added) added_transactions.insert(row.transaction);
+      if (whole_transactions.contains(row.transaction)) co_return {};
+      const auto examine_row = [&](RecordHistory& history) {
+        SplitDetector detector = make_detector(history, row);
+        return std::pair(detector.AddsAnyChange(may_differ), detector.CheckAncestors(changed_ancestors_));
+      };
+      ROWAN_CO_ASSIGN_OR_RETURN(const auto result, co_await Read(examine_row));
+      if (result.first) added_transactions.insert(row.transaction);
+      if (ancestor_status.ok()) ancestor_status = result.second;
       co_return {};
     }));
-    if (added_transactions.empty()) co_return {};
-    co_return co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
+    if (added_transactions.empty()) co_return ancestor_status;
+    ROWAN_CO_RETURN_IF_ERROR(co_await VisitCommitLog([&](const CommittedInodes& row) -> Task<Status> {
       if (!added_transactions.contains(row.transaction)) co_return {};
-      co_return co_await Check([&](RecordHistory& history) { return detector.CheckHasAllChanges(history, row); });
-    });
+      co_return co_await Check(
+          [&](RecordHistory& history) { return make_detector(history, row).CheckHasAllChanges(); });
+    }));
+    if (recipe_.records_transactions) whole_transactions.merge(added_transactions);
+    while (whole_transactions.size() > kMaxWholeTransactionCount) whole_transactions.erase(whole_transactions.begin());
+    co_return ancestor_status;
+  }
+
+  // The sites make the same check, but a release that fails it there would already have its number.
+  Task<Status> CheckBalance() {
+    uint64_t balance = 0;
+    for (auto next = overrides_.begin(); next != overrides_.end();) {
+      const auto begin = next;
+      for (size_t count = 0; next != overrides_.end() && count < kRecordsPerRead; ++count) ++next;
+      const auto sum_page = [&](RecordHistory& history) {
+        uint64_t sum = 0;
+        for (auto entry = begin; entry != next; ++entry) {
+          sum += ComputeBalanceChange(history, history.GetLayer(recipe_.base).snapshot, entry->first, entry->second);
+        }
+        return sum;
+      };
+      ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t sum, co_await Read(sum_page));
+      balance += sum;
+    }
+    if (balance == 0) co_return {};
+    co_return MakeError(ErrorCode::kIoError,
+                        "the map of the partial release would be inconsistent; run `rowan fsck`, and publish the whole "
+                        "volume");
   }
 
   Task<Status> CopyBaseOverrides() {
@@ -435,11 +508,12 @@ class CompositePlanner {
 
   const HistoryReader reader_;
   const CompositeRecipe recipe_;
-  std::vector<UnfinishedFile> unfinished_files_;
+  UnfinishedList unfinished_list_;  // Of the source.
   std::map<InodeId, LinkCounts> links_;
-  std::map<InodeId, ComposedChange> changes_;
   std::map<InodeId, Inode> parents_;  // The directories above the paths that the result adds or changes.
   std::set<InodeId> ancestors_;       // All directories above the paths, in the base and in the source.
+  std::set<InodeId> added_ancestors_;
+  std::map<InodeId, ChangedAncestor> changed_ancestors_;
   Usage usage_;
   Overrides overrides_;
   size_t override_bytes_ = 0;

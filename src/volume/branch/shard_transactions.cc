@@ -2,6 +2,7 @@
 
 #include "volume/branch/branch_deletion.h"
 #include "volume/branch/commit.h"
+#include "volume/branch/commit_log.h"
 #include "volume/branch/composite_snapshots.h"
 #include "volume/shard/live_shard.h"
 
@@ -61,6 +62,7 @@ Status ShardTransactions::ReadCompositeInputs(VolumeId id, Version composite,
                                               const std::function<void(RecordHistory&)>& read) {
   ROWAN_ASSIGN_OR_RETURN(const std::vector<Version> inputs, GetCompositeInputs(id, composite));
   if (inputs.empty()) return MakeError(ErrorCode::kUnavailable, "another leader has completed snapshot {}", composite);
+  ROWAN_RETURN_IF_ERROR(CheckMirrorRoundsAreKnown(shard_.volumes.at(id).header));
   read(shard_.volumes.at(id).map.history());
   return {};
 }

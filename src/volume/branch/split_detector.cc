@@ -2,135 +2,137 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxNamedPaths = 5;
 
-// The directory itself while it exists, and otherwise the one that has taken its path. InodeId() if there is none.
-InodeId FindDirectory(RecordHistory& history, Version snapshot, const CommittedDirectory& directory) {
-  if (CountNames(ReadRecord<Inode>(history, snapshot, directory.inode)) > 0) return directory.inode;
+}  // namespace
+
+SplitDetector::SplitDetector(RecordHistory& history, Version base, Version source, const Overrides& overrides,
+                             const CommittedInodes& row)
+    : row_(row), base_{{history, base}}, source_{{history, source}}, composite_{{history, base, &overrides}} {
+  for (const CommittedDirectory& directory : row.directories) directories_[directory.inode] = &directory;
+}
+
+std::vector<const CommittedDirectory*> SplitDetector::ListChain(const CommittedDirectory& directory,
+                                                                absl::FunctionRef<bool(InodeId)> is_last) const {
+  std::vector<const CommittedDirectory*> chain{&directory};
+  while (!is_last(chain.back()->inode) && chain.back()->inode != kRootInode && chain.size() <= directories_.size()) {
+    const auto parent = directories_.find(chain.back()->origin);
+    if (parent == directories_.end()) break;
+    chain.push_back(parent->second);
+  }
+  return chain;
+}
+
+Path SplitDetector::GetLoggedPath(const CommittedDirectory& directory) const {
+  Path path;
+  const std::vector<const CommittedDirectory*> chain = ListChain(directory, [](InodeId) { return false; });
+  for (const CommittedDirectory* next : std::views::reverse(chain)) {
+    path.insert(path.end(), next->path.begin(), next->path.end());
+  }
+  return path;
+}
+
+InodeId SplitDetector::FindDirectory(Side& side, const CommittedDirectory& directory) {
+  const auto is_found = [&](InodeId id) {
+    if (!side.found_directories.contains(id) && CountNames(side.tree.Read<Inode>(id)) > 0) {
+      side.found_directories[id] = id;
+    }
+    return side.found_directories.contains(id);
+  };
   InodeId id = kRootInode;
-  for (const std::string& name : directory.path) {
-    const std::optional<Inode> child = LookUpChild(history, snapshot, id, name);
-    if (!child) return InodeId();
-    id = child->id();
+  const std::vector<const CommittedDirectory*> chain = ListChain(directory, is_found);
+  for (const CommittedDirectory* next : std::views::reverse(chain)) {
+    const auto [found, is_new] = side.found_directories.try_emplace(next->inode);
+    for (auto name = next->path.begin(); is_new && id && name != next->path.end(); ++name) {
+      const std::optional<Inode> child = side.tree.LookUpChild(id, *name);
+      id = child ? child->id() : InodeId();
+    }
+    if (is_new) found->second = id;
+    id = found->second;
   }
   return id;
 }
 
-}  // namespace
-
-SplitDetector::SplitDetector(Version base, Version source, const std::vector<Path>& paths,
-                             const std::map<InodeId, LinkCounts>& links,
-                             const std::map<InodeId, ComposedChange>& changes)
-    : base_(base), source_(source), paths_(paths), links_(links), changes_(changes) {
-  for (const auto& [id, change] : changes) changed_directories_.insert(GetLinks(id).source_link.parent);
+bool SplitDetector::HasSameInode(const Side& side, InodeId id) const {
+  return HaveSameContent(composite_.tree, composite_.tree.Read<Inode>(id), side.tree, side.tree.Read<Inode>(id));
 }
 
-LinkCounts SplitDetector::GetLinks(InodeId id) const {
-  const auto found = links_.find(id);
-  return found != links_.end() ? found->second : LinkCounts();
+bool SplitDetector::HasSameName(Side& side, const CommittedDirectory& directory, const std::string& name) {
+  return name == kMovedDirectoryName ||
+         HaveSameContent(composite_.tree, composite_.tree.LookUpChild(FindDirectory(composite_, directory), name),
+                         side.tree, side.tree.LookUpChild(FindDirectory(side, directory), name));
 }
 
-void SplitDetector::VisitNames(RecordHistory& history, const CommittedDirectory& directory, Version request_version,
-                               absl::FunctionRef<bool(const std::string&, NameState)> visit) const {
-  const InodeId base_directory = FindDirectory(history, base_, directory);
-  const InodeId source_directory = FindDirectory(history, source_, directory);
-  for (const std::string& name : directory.names) {
-    if (name == kMovedDirectoryName) continue;
-    const std::optional<Inode> base = LookUpChild(history, base_, base_directory, name);
-    const std::optional<Inode> source = LookUpChild(history, source_, source_directory, name);
-    NameState state = NameState::kUnaffected;
-    if (base ? base->attributes.content_version < request_version && (!source || source->id() != base->id())
-             : source.has_value()) {
-      // A directory above the paths has no links there.
-      const bool is_added =
-          source ? GetLinks(source->id()).source_count > 0 || (source->IsDirectory() && changes_.contains(source->id()))
-                 : GetLinks(base->id()).base_count > 0;
-      state = is_added ? NameState::kAdded : NameState::kMissing;
-    }
-    if (!visit(name, state)) return;
-  }
-}
-
-Status SplitDetector::CheckAncestorsAreUnmoved(RecordHistory& history, const CommittedInodes& row,
-                                               const std::set<InodeId>& ancestors) const {
-  for (const CommittedDirectory& directory : row.directories) {
-    if (!ancestors.contains(directory.inode) || !directory.names.contains(kMovedDirectoryName)) continue;
-    const std::optional<Inode> base = ReadRecord<Inode>(history, base_, directory.inode);
-    const std::optional<Inode> source = ReadRecord<Inode>(history, source_, directory.inode);
-    if (base && source && CountNames(base) == CountNames(source) && base->parent == source->parent &&
-        base->name == source->name) {
-      continue;
-    }
-    return MakeError(ErrorCode::kNotPermitted,
-                     "the release would have only a part of transaction {}, which has moved a directory above the "
-                     "paths to {:?}; pass --only for its old and its new path",
-                     row.transaction, FormatPath(directory.path));
-  }
-  return {};
-}
-
-bool SplitDetector::AddsAnyChange(RecordHistory& history, const CommittedInodes& row) const {
-  bool is_added = std::ranges::any_of(row.inodes, [&](InodeId id) {
-    const auto change = changes_.find(id);
-    return change != changes_.end() && change->second.base_version < row.request_version;
-  });
-  for (const CommittedDirectory& directory : row.directories) {
-    const auto overlaps = [&](const Path& path) {
-      return StartsWith(path, directory.path) || StartsWith(directory.path, path);
-    };
-    // The other directories, which are most, need no read.
-    if (is_added || !(links_.contains(directory.inode) || changed_directories_.contains(directory.inode) ||
-                      std::ranges::any_of(paths_, overlaps))) {
-      continue;
-    }
-    VisitNames(history, directory, row.request_version, [&](const std::string& /*name*/, NameState state) {
-      is_added = state == NameState::kAdded;
-      return !is_added;
-    });
-  }
-  return is_added;
-}
-
-std::optional<std::string> SplitDetector::FindMissingPath(RecordHistory& history, InodeId id,
-                                                          Version request_version) const {
-  const auto change = changes_.find(id);
-  if (change != changes_.end() && !change->second.is_partial) return std::nullopt;
-  const std::optional<Inode> base = ReadRecord<Inode>(history, base_, id);
-  const std::optional<Inode> source = ReadRecord<Inode>(history, source_, id);
-  const auto is_missing = [&] {
-    if (!base || CountNames(base) == 0) return CountNames(source) > 0;
-    if (base->attributes.content_version < request_version) return true;
-    // An earlier partial release may have raised the content version of a directory above its paths.
-    return base->IsDirectory() &&
-           (!source || CountNames(source) == 0 || !HaveSamePermissions(*base, *source) || base->name != source->name);
+bool SplitDetector::AddsAnyChange(absl::FunctionRef<bool(InodeId)> may_differ) {
+  const auto adds_inode = [&](InodeId id) { return may_differ(id) && !HasSameInode(base_, id); };
+  const auto adds_name = [&](const CommittedDirectory& directory) {
+    if (directory.names.empty()) return false;
+    const InodeId id = FindDirectory(composite_, directory);
+    if (id == FindDirectory(base_, directory) && !may_differ(id)) return false;
+    return !std::ranges::all_of(directory.names,
+                                [&](const std::string& name) { return HasSameName(base_, directory, name); });
   };
-  if (change == changes_.end() && !is_missing()) return std::nullopt;
-  return BuildPath(history, CountNames(source) > GetLinks(id).source_count ? source_ : base_, id);
+  return std::ranges::any_of(row_.inodes, adds_inode) || std::ranges::any_of(row_.directories, adds_name);
 }
 
-Status SplitDetector::CheckHasAllChanges(RecordHistory& history, const CommittedInodes& row) const {
+Status SplitDetector::CheckHasAllChanges() {
   std::set<std::string> paths;
-  for (const InodeId id : row.inodes) {
-    if (paths.size() >= kMaxNamedPaths) break;
-    if (const std::optional<std::string> path = FindMissingPath(history, id, row.request_version)) paths.insert(*path);
+  for (const CommittedDirectory& directory : row_.directories) {
+    for (const std::string& name : directory.names) {
+      if (paths.size() >= kMaxNamedPaths || HasSameName(source_, directory, name)) continue;
+      Path path = GetLoggedPath(directory);
+      path.push_back(name);
+      paths.insert(FormatPath(path));
+    }
   }
-  for (const CommittedDirectory& directory : row.directories) {
-    if (paths.size() >= kMaxNamedPaths) break;
-    VisitNames(history, directory, row.request_version, [&](const std::string& name, NameState state) {
-      if (state == NameState::kMissing) {
-        paths.insert((directory.path.empty() ? "" : FormatPath(directory.path)) + "/" + name);
-      }
-      return paths.size() < kMaxNamedPaths;
-    });
+  for (const InodeId id : row_.inodes) {
+    if (paths.size() >= kMaxNamedPaths || HasSameInode(source_, id)) continue;
+    const SnapshotTree& tree = CountNames(source_.tree.Read<Inode>(id)) > 0 ? source_.tree : base_.tree;
+    paths.insert(BuildPath(tree.history, tree.snapshot, id));
   }
   if (paths.empty()) return {};
   return MakeError(ErrorCode::kNotPermitted,
                    "the release would have only a part of transaction {}, which has also changed {:?}{}; pass --only "
                    "for those paths too",
-                   row.transaction, fmt::join(paths, ", "), paths.size() < kMaxNamedPaths ? "" : " and possibly more");
+                   row_.transaction, fmt::join(paths, ", "), paths.size() < kMaxNamedPaths ? "" : " and possibly more");
+}
+
+Status SplitDetector::CheckAncestors(const std::map<InodeId, ChangedAncestor>& ancestors) {
+  if (row_.lacks_ancestors) {
+    return MakeError(
+        ErrorCode::kNotPermitted,
+        "transaction {} has changed directories with too many ancestors, so --only could split it; publish "
+        "the whole volume",
+        row_.transaction);
+  }
+  for (const auto& [id, ancestor] : ancestors) {
+    const auto found = directories_.find(id);
+    if (found == directories_.end() || !found->second->names.contains(kMovedDirectoryName)) continue;
+    return MakeError(ErrorCode::kNotPermitted,
+                     "the release would have only a part of transaction {}, which has moved a directory above the "
+                     "paths to {:?}; pass --only for its old and its new path",
+                     row_.transaction, FormatPath(GetLoggedPath(*found->second)));
+  }
+  // A row from before feature version 6 does not list the ancestors of its directories.
+  const bool has_ancestors = std::ranges::all_of(
+      row_.directories, [](const CommittedDirectory& directory) { return static_cast<bool>(directory.origin); });
+  for (const auto& [id, ancestor] : ancestors) {
+    if (ancestor.is_added ||
+        (has_ancestors && !directories_.contains(id) && std::ranges::count(row_.inodes, id) == 0)) {
+      continue;
+    }
+    return MakeError(
+        ErrorCode::kNotPermitted,
+        "the release could have only a part of transaction {}, because the directory {:?} has been removed "
+        "or replaced; pass --only for all of it",
+        row_.transaction, FormatPath(ancestor.path));
+  }
+  return {};
 }
 
 }  // namespace rowan::volume

@@ -1,9 +1,11 @@
 // Finds the committed transactions of which a composite snapshot would have only a part (I21).
 //
-// A transaction has changed inodes and names. Both count, because a later change may have moved the inode, or replaced
-// it under that name. In case of doubt a change counts as both added and missing, which refuses the snapshot.
+// It compares the finished records, and infers nothing from versions. On the inodes and names that a transaction has
+// changed, the composite snapshot must equal either its base, which has none of the transaction, or its source, which
+// has all of it. Names count as well as inodes, because a later change may have replaced the inode under its name.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "volume/branch/commit_log.h"
@@ -11,48 +13,48 @@
 
 namespace rowan::volume {
 
-// The names that an inode has at the paths of a composite snapshot.
-struct LinkCounts {
-  uint64_t base_count = 0;
-  uint64_t source_count = 0;
-  LinkName source_link;  // One of them, as the composite snapshot has it.
+// A directory above the paths of a composite snapshot, whose own path leads elsewhere in the base or in the source.
+struct ChangedAncestor {
+  Path path;
+  bool is_added = false;  // The base has nothing at `path`.
 };
 
-// An inode that the composite snapshot has as its source does, and its base does not.
-struct ComposedChange {
-  Version base_version;     // Its content version there, or Version().
-  bool is_partial = false;  // It has also changed outside the paths.
-};
-
+// Examines one row of the commit log, within one read of the history.
 class SplitDetector {
  public:
-  SplitDetector(Version base, Version source, const std::vector<Path>& paths,
-                const std::map<InodeId, LinkCounts>& links, const std::map<InodeId, ComposedChange>& changes);
+  // The composite snapshot is `base` with `overrides`.
+  SplitDetector(RecordHistory& history, Version base, Version source, const Overrides& overrides,
+                const CommittedInodes& row);
 
-  // kNotPermitted if `row` has moved one of `ancestors`, the directories above the paths, and the base lacks that move.
-  Status CheckAncestorsAreUnmoved(RecordHistory& history, const CommittedInodes& row,
-                                  const std::set<InodeId>& ancestors) const;
-  // Whether the composite snapshot has a change of `row` that its base lacks.
-  bool AddsAnyChange(RecordHistory& history, const CommittedInodes& row) const;
-  // kNotPermitted, with some paths, if it lacks a change of `row`.
-  Status CheckHasAllChanges(RecordHistory& history, const CommittedInodes& row) const;
+  // Whether the composite snapshot differs from its base in what the row has changed. `may_differ` must be true for
+  // each inode, and each directory of an entry, that `overrides` changes.
+  bool AddsAnyChange(absl::FunctionRef<bool(InodeId)> may_differ);
+  // kNotPermitted, with some paths, if it differs from its source in what the row has changed.
+  Status CheckHasAllChanges();
+  // The composite snapshot has only a part of the tree of each of `ancestors`. kNotPermitted if the row has moved one,
+  // or has changed anything in one that another directory replaces.
+  Status CheckAncestors(const std::map<InodeId, ChangedAncestor>& ancestors);
 
  private:
-  enum class NameState : uint8_t { kUnaffected, kAdded, kMissing };
+  struct Side {
+    SnapshotTree tree;
+    std::map<InodeId, InodeId> found_directories;  // The results of FindDirectory.
+  };
 
-  // Calls `visit` for the names of `directory`, until it returns false.
-  void VisitNames(RecordHistory& history, const CommittedDirectory& directory, Version request_version,
-                  absl::FunctionRef<bool(const std::string&, NameState)> visit) const;
-  // Returns a path of the inode `id` if the composite snapshot lacks its change at `request_version`.
-  std::optional<std::string> FindMissingPath(RecordHistory& history, InodeId id, Version request_version) const;
-  LinkCounts GetLinks(InodeId id) const;
+  // The directory itself while it exists, and otherwise the one that has taken its path. InodeId() if there is none.
+  InodeId FindDirectory(Side& side, const CommittedDirectory& directory);
+  // Returns `directory` and its logged ancestors, upwards, until `is_last` is true for one.
+  std::vector<const CommittedDirectory*> ListChain(const CommittedDirectory& directory,
+                                                   absl::FunctionRef<bool(InodeId)> is_last) const;
+  Path GetLoggedPath(const CommittedDirectory& directory) const;
+  bool HasSameInode(const Side& side, InodeId id) const;
+  bool HasSameName(Side& side, const CommittedDirectory& directory, const std::string& name);
 
-  const Version base_;
-  const Version source_;
-  const std::vector<Path>& paths_;
-  const std::map<InodeId, LinkCounts>& links_;
-  const std::map<InodeId, ComposedChange>& changes_;
-  std::set<InodeId> changed_directories_;  // Those that have one of `changes_`.
+  const CommittedInodes& row_;
+  std::map<InodeId, const CommittedDirectory*> directories_;
+  Side base_;
+  Side source_;
+  Side composite_;
 };
 
 }  // namespace rowan::volume

@@ -8,6 +8,7 @@
 #include "rpc/schema/transaction.h"
 #include "volume/branch/transaction_commands.h"
 #include "volume/map/keys.h"
+#include "volume/operations/uncommitted_change_state.h"
 
 namespace rowan::volume {
 
@@ -54,6 +55,9 @@ struct TransactionTable {
   std::map<Version, Version> merge_intervals;
   Version first_logged_version;   // No row of the commit log (commit_log.h) is lower. Version() before the first.
   Version last_mirrored_version;  // Of the last mirror round, whose transactions are not in that log.
+
+  static constexpr size_t kBaseFieldCount = 10;
+  UncommittedChanges uncommitted_changes;  // Feature version 6.
 };
 
 }  // namespace rowan::volume

@@ -100,15 +100,14 @@ bool ChangesClaimedLink(LiveVolume& volume, const Operation& operation, const Op
   });
 }
 
-bool NeedsTransaction(const OperationContext& context, const Operation& operation, FileEffect effect) {
+}  // namespace
+
+bool ChangesFiles(const Operation& operation, FileEffect effect) {
   const auto* import = std::get_if<MarkImport>(&operation);
-  // A buffered change is of a lease that was broken before transactions became required.
-  return effect != FileEffect::kNone && !context.is_buffered && (import == nullptr || !import->is_finished) &&
+  return effect != FileEffect::kNone && (import == nullptr || !import->is_finished) &&
          !std::holds_alternative<BeginTransaction>(operation) &&
          !std::holds_alternative<CommitTransaction>(operation) && !std::holds_alternative<SetDirectoryQuota>(operation);
 }
-
-}  // namespace
 
 Result<BranchTag> AdmitOperation(const OperationContext& context, const Operation& operation) {
   LiveVolume& volume = context.volume;
@@ -120,7 +119,8 @@ Result<BranchTag> AdmitOperation(const OperationContext& context, const Operatio
   if (std::ranges::any_of(inodes, [&](InodeId inode) { return GetBranchTag(inode) != tag; })) {
     return MakeError(ErrorCode::kCrossDevice, "a link or rename cannot cross the boundary of a transaction");
   }
-  if (!tag && table.are_required && NeedsTransaction(context, operation, properties.effect)) {
+  // A buffered change is of a lease that was broken before transactions became required.
+  if (!tag && table.are_required && !context.is_buffered && ChangesFiles(operation, properties.effect)) {
     return MakeError(ErrorCode::kReadOnly, "the volume takes changes only in transactions; see `rowan transaction`");
   }
   if (!ReleasesLocks(operation) &&

@@ -8,6 +8,8 @@
 
 namespace rowan::volume {
 
+// Whether `operation`, which has `effect`, is one that belongs in a transaction.
+bool ChangesFiles(const Operation& operation, FileEffect effect);
 // Returns the branch whose inodes `operation` changes, or BranchTag(). Fails with kCrossDevice if it spans two, with
 // kReadOnly if it lacks a required transaction, and with kVolumeHeld while a commit has claimed what it uses.
 Result<BranchTag> AdmitOperation(const OperationContext& context, const Operation& operation);

@@ -316,7 +316,9 @@ Result<Answer> MapReader::AnswerTyped(const ListUnfinishedQuery& query) {
     return Answer(file->writers.empty() ? UnfinishedPage() : UnfinishedPage{{{query.inode}}});
   }
   const UnfinishedList* list = map_.Find<UnfinishedList>(snapshot_, InodeId());
-  return Answer(list != nullptr ? UnfinishedPage{list->files} : UnfinishedPage());
+  if (list == nullptr) return Answer(UnfinishedPage());
+  const size_t max_count = map_.cache().list_bounds().mark_count;
+  return Answer(UnfinishedPage{list->HasAllImports(max_count) ? list->files : list->ListImports(max_count)});
 }
 
 }  // namespace rowan::volume

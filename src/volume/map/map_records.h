@@ -171,6 +171,8 @@ struct Usage {
   static constexpr size_t kBaseFieldCount = 3;
   // Only of a snapshot: VolumeHeader::files_with_estimated_allocation, for its clones. Feature version 5.
   std::set<InodeId> estimated_files;
+  // Only of a composite snapshot: the latest of the transactions since its base that it has whole. Feature version 6.
+  std::set<TransactionId> whole_transactions;
 
   bool operator==(const Usage&) const = default;
 };
@@ -185,8 +187,25 @@ struct UnfinishedList {
     for (const UnfinishedFile& file : files) size += sizeof(file) + file.path.size() + file.host_name.size();
     return size;
   }
+  // `max_count` is ListBounds::mark_count.
+  bool IsComplete(size_t max_count) const { return files.size() < max_count; }
+  bool HasAllImports(size_t max_count) const { return IsComplete(max_count) || files.back().inode; }
+  // The marks of the imports, and one that stands for those that the list may omit.
+  std::vector<UnfinishedFile> ListImports(size_t max_count) const {
+    std::vector<UnfinishedFile> imports;
+    for (const UnfinishedFile& mark : files) {
+      if (!mark.inode && (HasAllImports(max_count) || !mark.IsPlaceholder())) imports.push_back(mark);
+    }
+    if (!HasAllImports(max_count)) imports.insert(imports.begin(), MakePlaceholderMark(kOmittedImportsHost));
+    return imports;
+  }
 
-  std::vector<UnfinishedFile> files;
+  std::vector<UnfinishedFile> files;  // The imports come first.
+
+  static constexpr size_t kBaseFieldCount = 1;
+  // By the path of an import: the tops of the trees that it has written. Without an entry, they are unknown. Feature
+  // version 6.
+  std::map<std::string, std::set<InodeId>> import_roots;
 };
 
 }  // namespace rowan::volume

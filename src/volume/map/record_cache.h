@@ -67,9 +67,11 @@ class RecordCache {
  public:
   RecordCache(WriteBehindStore& store, const MapOptions& options)
       : store_(store),
+        list_bounds_(options.list_bounds),
         account_(options.cache_budget ? options.cache_budget : std::make_shared<CacheBudget>(options.cache_bytes)) {}
 
   WriteBehindStore& store() { return store_; }
+  const ListBounds& list_bounds() const { return list_bounds_; }
 
   // On a miss, `read_value` returns the stamped value as std::optional<std::string>. A key always has the same T.
   template <typename T, typename Reader>
@@ -163,6 +165,7 @@ class RecordCache {
   void Evict(std::unique_ptr<CacheEntry> entry);
 
   WriteBehindStore& store_;
+  const ListBounds list_bounds_;
   CacheBudget::Account account_;
   size_t total_bytes_ = 0;
   uint64_t insertion_count_ = 0;

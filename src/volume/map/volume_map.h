@@ -26,6 +26,7 @@ struct MapState {
   // A replica has neither. Feature version 5.
   TreeJobTable tree_jobs;
   ChangeFeedState change_feed;
+  bool is_purged = false;  // The volume only keeps what its clones inherit. Feature version 6.
 };
 
 class VolumeMap {

@@ -40,7 +40,7 @@ class QueryRules {
     ROWAN_ASSIGN_OR_RETURN(Answer answer, AnswerAbout(query.directory));
     if (tree_.Contains(std::get<Attributes>(answer).inode)) return answer;
     if (query.name == "..") return MakeRefusal("the parent of that directory");
-    if (IsPast(query.directory) && tree_.IsLinkedOutside(std::get<Attributes>(answer).inode)) {
+    if (IsPast(query.directory) && tree_.IsKnownToBeOutside(std::get<Attributes>(answer).inode)) {
       return MakeError(ErrorCode::kNotFound);
     }
     return MakeError(ErrorCode::kNotPermitted, "{:?} has too many hard links or ancestors for a grant for a directory",
@@ -54,7 +54,7 @@ class QueryRules {
     if (!IsPast(query.directory) || page.entries.empty()) return answer;
     const uint64_t last_cookie = page.entries.back().cookie;
     std::erase_if(page.entries,
-                  [&](const DirectoryEntry& entry) { return tree_.IsLinkedOutside(entry.attributes.inode); });
+                  [&](const DirectoryEntry& entry) { return tree_.IsKnownToBeOutside(entry.attributes.inode); });
     if (page.entries.empty() && !page.is_last) page.resume_cookie = last_cookie;
     return answer;
   }

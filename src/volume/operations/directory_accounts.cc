@@ -2,6 +2,7 @@
 
 #include "volume/operations/inode_scan.h"
 #include "volume/operations/link_names.h"
+#include "volume/operations/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -315,7 +316,7 @@ Status RestartDirectoryCount(LiveVolume& volume) {
   return {};
 }
 
-void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run) {
+void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run, bool finds_marks) {
   DirectoryState& state = volume.header.quotas.directories;
   if (state.clearing_cursor) return is_dry_run ? void() : ClearNextRows(volume, max_count);
   InodeId& cursor = state.first_uncounted_inode;
@@ -335,7 +336,9 @@ void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run)
     ApplyChargeDifference(volume, inode.id(), {}, inode.GetCharge());
     if (inode.has_allowance) volume.SetAllowance(inode, volume.FindAllowance(inode));
     if (!inode.earlier_links.empty()) RepairParent(volume, inode.id());
+    if (finds_marks) AddInheritedMark(volume, inode);
   }
+  if (finds_marks && state.IsComplete()) FinishFileSearch(volume);
 }
 
 void TouchDirectoryAccounts(LiveVolume& volume, InodeId directory) {

@@ -51,7 +51,8 @@ inline bool NeedsDirectoryCount(const VolumeHeader& header) {
 Status RestartDirectoryCount(LiveVolume& volume);
 // Adds up to `max_count` further inodes to the accounts, or only reads their records if `is_dry_run`. A clone also
 // queues those that its source had yet to reclaim.
-void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run = false);
+// With `finds_marks`, it also adds the marks that a clone has inherited without their rows (unfinished_files.h).
+void CountDirectoryInodes(LiveVolume& volume, size_t max_count, bool is_dry_run, bool finds_marks = false);
 
 // Reads the accounts that a change in `directory` will probably need.
 void TouchDirectoryAccounts(LiveVolume& volume, InodeId directory);

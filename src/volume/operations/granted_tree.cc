@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "volume/map/ancestry.h"
+#include "volume/operations/link_names.h"
 
 namespace rowan::volume {
 namespace {
@@ -48,6 +49,13 @@ bool GrantedTree::Contains(InodeId inode) {
 bool GrantedTree::IsLinkedOutside(InodeId inode) {
   const InodeId id = RemoveBranchTag(inode);
   return IsLinked(FindVisibleInode(volume_.map, GetLiveSnapshot(), id)) && !ContainsLiveInode(id);
+}
+
+bool GrantedTree::IsKnownToBeOutside(InodeId inode) {
+  if (!IsLinkedOutside(inode)) return false;
+  const Inode& live = *FindVisibleInode(volume_.map, GetLiveSnapshot(), RemoveBranchTag(inode));
+  const Version snapshot = GetLiveSnapshot() ? GetLiveSnapshot() : volume_.map.GetHidingSnapshot(live.id());
+  return live.IsDirectory() || AreAllLinksRecorded(volume_, live, snapshot);
 }
 
 bool GrantedTree::ContainsLiveInode(InodeId inode) {

@@ -25,6 +25,8 @@ class GrantedTree {
   Status CheckContains(InodeId inode) { return Contains(inode) ? Status() : MakeStaleInodeError(inode); }
   // Whether the live inode with the number of `inode` has a name, and is outside.
   bool IsLinkedOutside(InodeId inode);
+  // The same, but false for a file that may have an unrecorded name inside.
+  bool IsKnownToBeOutside(InodeId inode);
 
  private:
   Version GetLiveSnapshot() const { return volume_.header.backup.visible_snapshot; }

@@ -9,6 +9,7 @@
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/squash_policy.h"
+#include "volume/operations/uncommitted_changes.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/operations/write_leases.h"
 #include "volume/tree/tree_jobs.h"
@@ -46,11 +47,20 @@ MirrorRound* FindRoundOfWrite(const OperationContext& context, const Operation& 
   return std::holds_alternative<WriteData>(operation) ? FindMirrorRound(context.volume, context.session) : nullptr;
 }
 
+// Call it after `operation` has changed files outside a transaction.
+void RecordDirectChange(const OperationContext& context, const Operation& operation, const MutationResult& result) {
+  if (!HasImportMark(context.volume, context.session)) return RecordUncommittedOperation(context.volume, operation);
+  if (const auto* creation = std::get_if<CreateInode>(&operation); creation != nullptr && result.attributes) {
+    RecordImportedInode(context, *creation, result.attributes->inode);
+  }
+}
+
 OperationResult ExecuteOperation(const OperationContext& context, const Operation& operation) {
   const auto* xattr = std::get_if<SetXattr>(&operation);
   const bool removes_xattr =
       xattr != nullptr && xattr->mode == XattrMode::kRemove && context.feature_version >= kFeatureVersion4;
-  if (context.is_space_low && GetProperties(operation).effect == FileEffect::kGrows && !removes_xattr) {
+  const FileEffect effect = GetProperties(operation).effect;
+  if (context.is_space_low && effect == FileEffect::kGrows && !removes_xattr) {
     return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
   }
   ROWAN_RETURN_IF_ERROR(CheckQuotaTrees(context.volume, operation));
@@ -62,6 +72,9 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
                                             : ApplyUnlessCached(context, operation);
   if (result.ok()) {
     result->version = context.volume.GetVisibleVersion();
+    if (round == nullptr && !context.branch && ChangesFiles(operation, effect)) {
+      RecordDirectChange(context, operation, *result);
+    }
   } else {
     version = version - 1;
   }

@@ -31,6 +31,7 @@ struct Session {
   std::vector<SessionId> continued_sessions;  // As in OpenSession.
   Version last_break_version;                 // As in RecallNotice.
   std::set<InodeId> broken_lease_inodes;      // Includes those whose allowances it retains. Feature version 4.
+  std::optional<std::string> import_path;     // Of its last MarkImport, unless that has finished. Feature version 6.
 };
 
 inline Cached<Session>& LoadSession(LiveVolume& volume, SessionId id) {

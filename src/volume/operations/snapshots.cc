@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "volume/backup/lost_ranges.h"
+#include "volume/backup/staged_changes.h"
 #include "volume/branch/transactions.h"
 #include "volume/operations/sessions.h"
+#include "volume/operations/uncommitted_changes.h"
 #include "volume/operations/unfinished_files.h"
 
 namespace rowan::volume {
@@ -64,8 +66,9 @@ void SaveUnfinishedList(LiveVolume& volume, FeatureVersion feature_version) {
   Cached<UnfinishedList>& list = volume.map.Load<UnfinishedList>(InodeId());
   if (feature_version < kFeatureVersion2 && !list.exists()) return;
   std::vector<UnfinishedFile> files = ListUnfinishedWithRecordedPaths(volume, {}).files;
-  if (files == list->files) return;
-  list->files = std::move(files);
+  ImportRoots import_roots = ListImportRoots(volume, files);
+  if (files == list->files && import_roots == list->import_roots) return;
+  list.value = {std::move(files), std::move(import_roots)};
   list->files.empty() ? volume.map.Delete(list) : volume.map.Save(list);
 }
 
@@ -159,6 +162,12 @@ Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const 
       .name = command.name, .version = source, .creation_time = context.time, .client_name = command.client_name};
   const Version version = AddNamedSnapshot(context, snapshot);
   if (command.attempt) volume.map.history().FreezeSnapshot(version);
+  // The last round of a mirror that was promoted before feature version 5 is unknown, but precedes this snapshot.
+  if (Version& mirrored_version = header.transactions.last_mirrored_version;
+      context.feature_version >= kFeatureVersion6 && header.backup.mirror && !mirrored_version && !source &&
+      CheckNotStaging(header).ok()) {
+    mirrored_version = version;
+  }
   return SnapshotInfo{command.name, version, context.time};
 }
 
@@ -272,6 +281,7 @@ Status BeginHold(LiveVolume& volume, const HoldVolumeCommand& command) {
     return MakeError(ErrorCode::kBusy, "volume is held for another snapshot, by hold {}", header.hold->hold_id);
   }
   ROWAN_RETURN_IF_ERROR(CheckNotMerging(header));
+  ROWAN_RETURN_IF_ERROR(CheckNoUncommittedChange(volume, command.released_snapshots));
   if (!command.allows_unfinished_files) ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
   header.hold = {command.hold_id, command.timeout};
   return {};

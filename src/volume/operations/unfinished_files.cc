@@ -1,11 +1,15 @@
 #include "volume/operations/unfinished_files.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "volume/operations/change_feed.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
+#include "volume/operations/uncommitted_changes.h"
 #include "volume/operations/write_leases.h"
+#include "volume/tree/hidden_trees.h"
 
 namespace rowan::volume {
 namespace {
@@ -21,7 +25,18 @@ struct ImportMark {
 
   static constexpr size_t kBaseFieldCount = 2;
   std::string source_path;  // As in MarkImport.
+  // Feature version 6.
+  std::optional<std::set<InodeId>> roots;  // As in UnfinishedList::import_roots. Nullopt if they are unknown.
+  bool awaits_root = false;                // The import has yet to create the inode at its path.
 };
+
+constexpr size_t kMaxImportRootCount = 16;
+
+// `roots` and `added_roots` are as ImportMark::roots.
+void AddRoots(std::optional<std::set<InodeId>>& roots, const std::optional<std::set<InodeId>>& added_roots) {
+  if (roots && added_roots) roots->insert(added_roots->begin(), added_roots->end());
+  if (!added_roots || (roots && roots->size() > kMaxImportRootCount)) roots.reset();
+}
 
 // From feature version 4 on, each import has its own key: its path, this character and its session.
 constexpr char kImportKeySeparator = '\0';
@@ -35,6 +50,21 @@ struct ReportedMark {
 
 Key MakeMarkKey(const LiveVolume& volume, InodeId inode, SessionId writer) {
   return volume.MakeKey(VolumeTable::kUnfinishedFiles, inode, writer);
+}
+
+std::string MakeImportKey(const LiveVolume& volume, std::string_view path, SessionId session) {
+  return fmt::format("{}{}{}", volume.MakeNameKey(VolumeTable::kImports, path), kImportKeySeparator, session.value());
+}
+
+// InodeId() if the live volume has no such path.
+InodeId ResolvePath(LiveVolume& volume, const std::string& path) {
+  InodeId id = kRootInode;
+  for (const std::string& name : std::vector<std::string>(absl::StrSplit(path, '/', absl::SkipEmpty()))) {
+    const Entry* entry = volume.map.Find<Entry>(volume.map.GetHidingSnapshot(id), id, ComputeCookie(id, name));
+    if (entry == nullptr || entry->name != name) return InodeId();
+    id = entry->inode;
+  }
+  return id;
 }
 
 // Returns the rows of all imports to `path`.
@@ -121,6 +151,11 @@ UnfinishedFile DecodeMark(LiveVolume& volume, VolumeTable table, const StoredPai
   return {inode, "", std::move(mark.host_name), mark.cause};
 }
 
+// Whether the mark will end without anybody's action, when a removed tree has been unlinked.
+bool IsBeingRemoved(LiveVolume& volume, const UnfinishedFile& mark) {
+  return mark.inode && volume.header.map.tree_jobs.has_hidden_directory && FindHiddenRoot(volume, mark.inode);
+}
+
 void StopImport(LiveVolume& volume, Cached<Session>& session) {
   session->is_writer = false;
   volume.map.cache().Write(session);
@@ -174,6 +209,7 @@ Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& comma
     const std::vector<StoredPair> rows = ListImportRows(volume, command.import_path);
     if (rows.empty()) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
     for (const StoredPair& row : rows) volume.store().Delete(row.key);
+    RecordUncommittedEvent(volume, fmt::format("the accepted import to {:?}", command.import_path));
     return {};
   }
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(command.inode));
@@ -221,7 +257,7 @@ void UpdateLostDataMark(LiveVolume& volume, Inode& file, bool has_lost_range) {
   if (mark && mark->host_name == host_name) ClearAllMarks(volume, file);
 }
 
-void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
+void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks, const ImportRoots& roots) {
   const Key prefix = volume.MakeKey(VolumeTable::kImports);
   for (const StoredPair& row : ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), SIZE_MAX)) {
     const auto mark = DecodeStored<ImportMark>(volume.store(), row.value);
@@ -233,11 +269,60 @@ void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& m
     volume.store().Delete(row.key);
   }
   for (const UnfinishedFile& mark : marks) {
-    if (!mark.inode) {
-      volume.store().Put(volume.MakeNameKey(VolumeTable::kImports, mark.path),
-                         EncodeToString(ImportMark{kNoSession, mark.host_name}));
-    }
+    if (mark.inode) continue;
+    ImportMark row{kNoSession, mark.host_name};
+    if (const auto found = roots.find(mark.path); found != roots.end()) row.roots = found->second;
+    volume.store().Put(volume.MakeNameKey(VolumeTable::kImports, mark.path), EncodeToString(row));
   }
+}
+
+void RestoreImportMarks(LiveVolume& volume, const UnfinishedList* list, bool needs_file_search,
+                        FeatureVersion feature_version) {
+  if (list == nullptr) return ReplaceImportMarks(volume, {});
+  const size_t max_count = GetMarksPerPage(volume);
+  needs_file_search &= !list->IsComplete(max_count);
+  if (feature_version < kFeatureVersion6) {
+    std::vector<UnfinishedFile> marks = list->files;
+    if (needs_file_search) marks.push_back({InodeId(), "/", kOmittedFilesHost});
+    return ReplaceImportMarks(volume, marks);
+  }
+  std::vector<UnfinishedFile> marks = list->ListImports(max_count);
+  if (needs_file_search && std::ranges::none_of(marks, &UnfinishedFile::IsPlaceholder)) {
+    marks.push_back(MakePlaceholderMark(kOmittedFilesHost));
+  }
+  ReplaceImportMarks(volume, marks, list->import_roots);
+  // The snapshot of a revert may be from before the end of the search, whose rows remain.
+  if (volume.header.quotas.directories.IsComplete() && !needs_file_search) FinishFileSearch(volume);
+}
+
+void AddInheritedMark(LiveVolume& volume, const Inode& file) {
+  if (GetBranchTag(file.id()) || !IsLinked(&file) || file.writers.empty() || file.writers.front() != kNoSession) return;
+  const Key key = MakeMarkKey(volume, file.id(), kNoSession);
+  if (!volume.store().Get(key)) {
+    volume.store().Put(key, EncodeToString(ReportedMark{"", UnfinishedCause::kSessionEnded}));
+  }
+}
+
+void FinishFileSearch(LiveVolume& volume) {
+  const std::string key = volume.MakeNameKey(VolumeTable::kImports, kPlaceholderMarkPath);
+  const std::optional<ImportMark> mark = LoadStored<ImportMark>(volume.store(), key);
+  if (mark && mark->host_name == kOmittedFilesHost) volume.store().Delete(key);
+}
+
+ImportRoots ListImportRoots(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
+  ImportRoots roots_by_path;
+  // While changes are staged, `marks` are those of the visible snapshot.
+  if (volume.header.backup.visible_snapshot) return roots_by_path;
+  std::set<std::string_view> paths;
+  for (const UnfinishedFile& mark : marks) {
+    if (mark.inode || !paths.insert(mark.path).second) continue;
+    std::optional<std::set<InodeId>> roots(std::in_place);
+    for (const StoredPair& row : ListImportRows(volume, mark.path)) {
+      AddRoots(roots, DecodeStored<ImportMark>(volume.store(), row.value).roots);
+    }
+    if (roots) roots_by_path[mark.path] = *std::move(roots);
+  }
+  return roots_by_path;
 }
 
 void MarkLeaseBroken(Inode& file) {
@@ -273,16 +358,36 @@ Status CheckMayGetNewName(const OperationContext& context, const Inode& file) {
                    file.name);
 }
 
+bool HasImportMark(LiveVolume& volume, SessionId session) {
+  const std::optional<std::string>& path = LoadSession(volume, session)->import_path;
+  return path && volume.store().Get(MakeImportKey(volume, *path, session));
+}
+
+void RecordImportedInode(const OperationContext& context, const CreateInode& creation, InodeId inode) {
+  LiveVolume& volume = context.volume;
+  const std::string path = LoadSession(volume, context.session)->import_path.value_or("");
+  if (!path.ends_with("/" + creation.name)) return;
+  const std::string key = MakeImportKey(volume, path, context.session);
+  std::optional<ImportMark> mark = LoadStored<ImportMark>(volume.store(), key);
+  if (!mark || !mark->awaits_root) return;
+  // If another has moved a parent since the import began, the path no longer leads to the root.
+  AddRoots(mark->roots, std::set{inode});
+  mark->awaits_root = ResolvePath(volume, path) != inode;
+  volume.store().Put(key, EncodeToString(*mark));
+}
+
 bool IsImporting(LiveVolume& volume, SessionId session) {
+  if (HasImportMark(volume, session)) return true;
   const Key prefix = volume.MakeKey(VolumeTable::kImports);
   return std::ranges::any_of(
-      ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), kMarksPerPage),
+      ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), GetMarksPerPage(volume)),
       [&](const StoredPair& row) { return DecodeStored<ImportMark>(volume.store(), row.value).session == session; });
 }
 
 UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnfinishedQuery& query) {
-  if (volume.header.backup.visible_snapshot) {
-    return std::get<UnfinishedPage>(*volume.GetVisibleReader().AnswerQuery(query));
+  if (const Version snapshot = volume.header.backup.visible_snapshot) {
+    const UnfinishedList* list = volume.map.Find<UnfinishedList>(snapshot, InodeId());
+    return list != nullptr ? UnfinishedPage{list->files} : UnfinishedPage();
   }
   UnfinishedPage page;
   size_t examined_count = 0;
@@ -293,13 +398,13 @@ UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnf
     const Key end = table == VolumeTable::kImports ? prefix.GetPrefixEnd() : volume.MakeKey(table, kFirstBranchInode);
     const std::string_view begin = std::max<std::string_view>(prefix, query.cursor);
     if (begin >= end.view()) continue;
-    for (const StoredPair& row : ListStored(volume.store(), begin, end, kMarksPerPage + 1)) {
-      if (examined_count++ == kMarksPerPage) {
+    for (const StoredPair& row : ListStored(volume.store(), begin, end, GetMarksPerPage(volume) + 1)) {
+      if (examined_count++ == GetMarksPerPage(volume)) {
         page.next_cursor = row.key;
         return page;
       }
       UnfinishedFile file = DecodeMark(volume, table, row);
-      if (query.omits_open_files && file.cause == UnfinishedCause::kOpen) continue;
+      if (query.omits_open_files && (file.cause == UnfinishedCause::kOpen || IsBeingRemoved(volume, file))) continue;
       if (file.inode) file.path = BuildPath(volume, file.inode);
       page.files.push_back(std::move(file));
     }
@@ -308,8 +413,11 @@ UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnf
 }
 
 UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
+  if (volume.header.backup.visible_snapshot) {
+    const Result<Answer> answer = volume.GetVisibleReader().AnswerQuery(query);
+    return answer.ok() ? std::get<UnfinishedPage>(*answer) : UnfinishedPage();
+  }
   UnfinishedPage page = ListUnfinishedWithRecordedPaths(volume, query);
-  if (volume.header.backup.visible_snapshot) return page;
   for (UnfinishedFile& file : page.files) {
     if (!file.inode) continue;
     const Inode& inode = volume.map.Load<Inode>(file.inode).value;
@@ -323,7 +431,10 @@ Status CheckAllFinished(LiveVolume& volume) {
   const std::vector<UnfinishedFile> files = ListUnfinished(volume, {}).files;
   if (files.empty()) return {};
   // A file that waiting cannot finish is the one to name.
-  return {ErrorCode::kBusy, DescribeUnfinishedFile(*std::ranges::max_element(files, {}, &UnfinishedFile::cause))};
+  const UnfinishedFile& file = *std::ranges::max_element(files, {}, &UnfinishedFile::cause);
+  return {ErrorCode::kBusy, IsBeingRemoved(volume, file)
+                                ? "the unfinished files of a removed tree are still being unlinked"
+                                : DescribeUnfinishedFile(file)};
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation) {
@@ -361,13 +472,25 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
                      kMaxPathBytes);
   }
   std::string key = volume.MakeNameKey(VolumeTable::kImports, operation.path);
-  const ImportMark mark{context.session, LoadSession(volume, context.session)->host_name, operation.source_path};
+  ImportMark mark{context.session, LoadSession(volume, context.session)->host_name, operation.source_path};
+  const bool has_feature_version_6 = context.feature_version >= kFeatureVersion6;
+  if (has_feature_version_6) {
+    if (operation.path == kPlaceholderMarkPath) {
+      return MakeError(ErrorCode::kInvalidArgument, "import path {:?} is reserved", operation.path);
+    }
+    const InodeId root = ResolvePath(volume, operation.path);
+    mark.roots = root ? std::set{root} : std::set<InodeId>();
+    mark.awaits_root = !root || !volume.map.GetVisibleInode(root).IsDirectory();
+  }
+  // Such an import runs in a transaction, and sends only its end. No other import can have written meanwhile.
+  const bool is_transactional = has_feature_version_6 && volume.header.transactions.are_required;
   if (context.feature_version >= kFeatureVersion4) {
     if (operation.path.find(kImportKeySeparator) != std::string::npos) {
       return MakeError(ErrorCode::kInvalidArgument, "import path {:?} contains a null character", operation.path);
     }
     for (const StoredPair& row : ListImportRows(volume, operation.path)) {
       const auto other = DecodeStored<ImportMark>(volume.store(), row.value);
+      if (has_feature_version_6 && other.session == kNoSession && other.host_name == kOmittedFilesHost) continue;
       // The session of a killed import lasts for a minute, and its repetition must not wait for that.
       // Rowan 0.3 named no source. Its imports may still be running until feature version 5.
       const bool is_outdated = other.source_path.empty() && context.feature_version >= kFeatureVersion5;
@@ -376,12 +499,19 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
       const bool is_over = other.session == mark.session || !LoadSession(volume, other.session).exists();
       // An import takes over the marks that have ended when it begins. One that fails later may have overwritten
       // files that this one has copied already.
-      if (!(operation.is_finished ? IsOwnSession(context, other.session) : is_over || is_repeated)) continue;
+      const bool is_own = operation.is_finished && IsOwnSession(context, other.session);
+      const bool takes_over = (!operation.is_finished || is_transactional) && (is_over || is_repeated);
+      if (!is_own && !takes_over) continue;
       volume.store().Delete(row.key);
+      AddRoots(mark.roots, other.roots);
       // An import that has lost its mark must not go on.
       if (!is_over && !mark.source_path.empty()) StopImport(volume, LoadSession(volume, other.session));
     }
-    key += fmt::format("{}{}", kImportKeySeparator, context.session.value());
+    key = MakeImportKey(volume, operation.path, context.session);
+  }
+  if (has_feature_version_6) {
+    LoadSession(volume, context.session)->import_path =
+        operation.is_finished ? std::nullopt : std::optional(operation.path);
   }
   if (operation.is_finished) {
     volume.store().Delete(key);

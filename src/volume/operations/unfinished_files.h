@@ -9,8 +9,10 @@
 
 namespace rowan::volume {
 
-// Also what a snapshot keeps, so all replicas of a shard must agree on it.
-inline constexpr size_t kMarksPerPage = 256;
+// Also the number that a snapshot keeps.
+inline size_t GetMarksPerPage(LiveVolume& volume) { return volume.map.cache().list_bounds().mark_count; }
+
+using ImportRoots = decltype(UnfinishedList::import_roots);
 
 // Adds the mark of `context.session`, unless the volume is a block volume or `file` has no link.
 void MarkUnfinished(const OperationContext& context, Inode& file);
@@ -31,13 +33,27 @@ std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot,
 // These two are for restored or mirrored content. No close can end the new marks. A running import is stopped,
 // because what it has copied is gone.
 void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark);
-void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
+void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks, const ImportRoots& roots = {});
+// Replaces the import marks with those of a snapshot's `list`, which may be null. With `needs_file_search`, the marked
+// files that `list` omits have no rows, until AddInheritedMark has been called for each.
+void RestoreImportMarks(LiveVolume& volume, const UnfinishedList* list, bool needs_file_search,
+                        FeatureVersion feature_version);
+// Adds the row of a mark that a clone's `file` has inherited without one.
+void AddInheritedMark(LiveVolume& volume, const Inode& file);
+// Call it once AddInheritedMark has been called for every inode.
+void FinishFileSearch(LiveVolume& volume);
+// Returns UnfinishedList::import_roots for `marks`, which are live.
+ImportRoots ListImportRoots(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
 
 // Marks a mirror's `file` exactly while it lacks its data or has a lost range. A mark of the source stays.
 void UpdateLostDataMark(LiveVolume& volume, Inode& file, bool has_lost_range = false);
 
-// Whether `session` has an unfinished import. Examines a bounded number of marks.
+// Whether the mark of an import that `session` has begun at feature version 6 still exists.
+bool HasImportMark(LiveVolume& volume, SessionId session);
+// The same, but it also searches the first page of marks for an older import.
 bool IsImporting(LiveVolume& volume, SessionId session);
+// Call it after the import of `context.session` has created `inode`. Requires HasImportMark.
+void RecordImportedInode(const OperationContext& context, const CreateInode& creation, InodeId inode);
 // Records that the holder of the write lease on `file`, which is about to be broken, may have unsaved changes.
 void MarkLeaseBroken(Inode& file);
 // Records whether the session has saved or lost the changes of the lease that it returns. Returns whether `file`

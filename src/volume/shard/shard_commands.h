@@ -100,6 +100,7 @@ struct HoldVolumeCommand {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_files = false;
+  std::vector<Version> released_snapshots;  // Feature version 6.
 };
 
 struct ResumeVolumeCommand {

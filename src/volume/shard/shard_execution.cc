@@ -16,6 +16,7 @@
 #include "volume/operations/relocation.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
+#include "volume/operations/uncommitted_changes.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/operations/user_quotas.h"
 #include "volume/operations/write_leases.h"
@@ -115,6 +116,7 @@ class CommandExecutor {
 Result<LiveVolume*> CommandExecutor::BeginVolumeChange(VolumeId id) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume* const found, shard_.FindVolumeForUpdate(id));
   found->header.version_history.RecordLeader(shard_.store, id, shard_.group, term_, time_, found->header.version);
+  if (feature_version_ >= kFeatureVersion6) BeginTrackingChanges(*found);
   return found;
 }
 
@@ -440,7 +442,10 @@ Empty CommandExecutor::Execute(const ReclaimRecords& command) {
 Result<Empty> CommandExecutor::Execute(const CountDirectoriesCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
   if (command.is_restart) return ConvertToResult(RestartDirectoryCount(*volume));
-  if (NeedsDirectoryCount(volume->header)) CountDirectoryInodes(*volume, command.inode_count);
+  if (NeedsDirectoryCount(volume->header)) {
+    CountDirectoryInodes(*volume, command.inode_count, /*is_dry_run=*/false,
+                         /*finds_marks=*/feature_version_ >= kFeatureVersion6);
+  }
   return Empty();
 }
 

@@ -1,6 +1,7 @@
 #include "volume/shard/volume_checker.h"
 
 #include "rpc/schema/snapshot_names.h"
+#include "volume/branch/snapshot_trees.h"
 #include "volume/map/map_balance.h"
 #include "volume/operations/snapshots.h"
 
@@ -83,6 +84,12 @@ void VolumeChecker::AddRecord(std::string_view key, std::string_view value) {
     history_index_balance_ -= ComputeWeight(Key(end_stamp, reader.ReadRecordKey()));
   } else if (table == VolumeTable::kBranchRecords || table == VolumeTable::kOverrides) {
     const StampedValue stamped = SplitStamp(store_, value);
+    if (const Version composite(reader.ReadInteger());
+        table == VolumeTable::kOverrides && !is_naming_files_ && history_.HasSnapshot(composite)) {
+      composite_balances_[composite] +=
+          ComputeBalanceChange(history_, history_.GetLayer(composite).snapshot, ReadTrailingRecordKey(key),
+                               stamped.stamp == kTombstoneStamp ? std::nullopt : std::optional(stamped.payload));
+    }
     if (ReadTrailingRecordKey(key).kind != RecordKind::kChunk || stamped.stamp == kTombstoneStamp) return;
     for (const ChunkExtent& extent : DecodeStored<Chunk>(store_, stamped.payload).extents) {
       AddReference(extent.GetSource(history_.lineage()).object, extent.length);
@@ -229,6 +236,14 @@ std::vector<std::string> VolumeChecker::ListDamagedFiles() {
     if (balance.IsZero() || files.size() >= kMaxNamedFiles) continue;
     files.push_back(
         fmt::format("{:?} lacks map records{}", FindPath(inode), balance.live == 0 ? " in a snapshot" : ""));
+  }
+  for (const auto& [composite, balance] : composite_balances_) {
+    if (balance == 0) continue;
+    files.push_back(
+        fmt::format("the partial release with snapshot {} has an inconsistent map; run `rowan release cancel` if it is "
+                    "being staged, "
+                    "and publish the whole volume",
+                    composite));
   }
   for (const InodeId inode : files_with_unknown_objects_) {
     files.push_back(fmt::format("{:?}, or a snapshot of it, has data that the map does not count", FindPath(inode)));

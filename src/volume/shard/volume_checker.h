@@ -61,6 +61,7 @@ class VolumeChecker {
   std::map<VolumeTable, uint64_t> record_counts_;
   std::optional<ChunkVersion> previous_version_;
   std::set<InodeId> files_with_lost_data_;
+  std::map<Version, uint64_t> composite_balances_;  // What the overrides of each add to the balance of its base.
 
   // The state of the second pass.
   bool is_naming_files_ = false;

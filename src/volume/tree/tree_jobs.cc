@@ -9,6 +9,7 @@
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
+#include "volume/operations/uncommitted_changes.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/tree/copy_builder.h"
 #include "volume/tree/hidden_trees.h"
@@ -150,12 +151,12 @@ Result<InodeId> ResolveCopySource(LiveVolume& volume, const CopyTree& copy) {
   return inode->id();
 }
 
-// A failed writer's file would otherwise block releases until its turn to be unlinked.
+// Examines the first page of marks. A publish waits for the unlinks of the other marked files.
 void ClearMarksBelow(const OperationContext& context, InodeId root) {
   LiveVolume& volume = context.volume;
   for (const StoredPair& row :
        ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnfinishedFiles),
-                  volume.MakeKey(VolumeTable::kUnfinishedFiles, kFirstBranchInode), kMarksPerPage)) {
+                  volume.MakeKey(VolumeTable::kUnfinishedFiles, kFirstBranchInode), GetMarksPerPage(volume))) {
     Cached<Inode>& file = volume.map.Load<Inode>(InodeId(KeyReader::SkipVolumePrefix(row.key).ReadInteger()));
     // With more links, the recorded one may not be the last. A cut finds a write lease by its mark.
     const Entry* entry = volume.map.Find<Entry>(Version(), file->parent, ComputeCookie(file->parent, file->name));
@@ -208,6 +209,7 @@ Status RunStep(const OperationContext& context, TreeJobId id, TreeJob& job, size
   } else {
     FinishRemoval(context, job, link);
   }
+  RecordUncommittedChange(volume, job.status.directory, job.name);
   EndJob(volume, id, job, Status());
   return {};
 }

@@ -1,5 +1,6 @@
-// Random changes, snapshots, composite snapshots, reverts, compaction and deletions in a family of clones. Every view
-// must equal its model, on the shard and on a replica, and must name no dead object. In the end no object may be left.
+// Random changes, transactions, snapshots, composite snapshots, reverts, compaction and deletions in a family of
+// clones. Every view must equal its model, on the shard and on a replica, and must name no dead object. A composite
+// snapshot must have all or nothing of each transaction. In the end no object may be left.
 #include <random>
 #include <ranges>
 
@@ -36,6 +37,12 @@ struct Tree {
     return content;
   }
 
+  // The inode at `path`, with its content.
+  std::optional<std::pair<InodeId, Node>> Find(const std::string& path) const {
+    const auto found = inodes.find(path);
+    return found != inodes.end() ? std::optional(std::pair(found->second, nodes.at(found->second))) : std::nullopt;
+  }
+
   std::map<std::string, InodeId> inodes{{"", kRootInode}};
   std::map<InodeId, Node> nodes{{kRootInode, {.is_directory = true}}};
 };
@@ -46,22 +53,56 @@ struct SnapshotModel {
   bool is_released = false;  // It is frozen, and the replica has it.
 };
 
+struct TransactionModel {
+  Tree before;
+  Tree after;
+};
+
+MapOptions MakeOptions(uint64_t seed, size_t cache_bytes) {
+  MapOptions options{.cache_bytes = cache_bytes, .page_record_count = 1 + seed % 7};
+  if (seed % 3 == 0) options.list_bounds = {2, 2};
+  return options;
+}
+
 struct VolumeModel {
   VolumeId source;
   SessionId session;
   Tree tree;
   std::map<std::string, SnapshotModel> snapshots;
   bool is_purged = false;
+  std::vector<TransactionModel> transactions;  // Since the last revert.
 };
 
 class CloneModel : public TestShard {
  public:
   explicit CloneModel(uint64_t seed)
-      : TestShard({.cache_bytes = seed % 2 == 0 ? 4 * kKiB : 16 * kMiB, .page_record_count = 1 + seed % 7}),
-        random_(seed) {
+      : TestShard(MakeOptions(seed, seed % 2 == 0 ? 4 * kKiB : 16 * kMiB)),
+        random_(seed),
+        follower_(MakeOptions(seed, 64 * kKiB)) {
     volumes_[kVolume].session = session;
     on_command = [this](const ShardCommand& command) { follower_.state->Apply(command); };
     follower_.time = time;
+  }
+
+  // Only transactions and releases, in a small tree, so that they often meet.
+  void RunReleases(size_t step_count) {
+    VolumeModel& volume = volumes_.at(kVolume);
+    std::string base_name;
+    for (size_t step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
+      SCOPED_TRACE(fmt::format("step {}", step));
+      const std::string name = std::to_string(++last_tag_);
+      if (step % 12 == 0) {
+        TakeSnapshot(kVolume, base_name = name, /*is_released=*/true);
+      } else if (const uint64_t choice = Draw(6); choice < 2) {
+        RunTransaction(kVolume);
+      } else if (choice == 2) {
+        ChangeTree(kVolume);
+      } else {
+        Compose(kVolume, volume.snapshots.at(base_name), name, /*changes_volume=*/false);
+        if (volume.snapshots.contains(name) && Draw(2) == 0) base_name = name;
+      }
+    }
+    CheckAll();
   }
 
   void Run(size_t step_count, bool builds_chain) {
@@ -75,6 +116,7 @@ class CloneModel : public TestShard {
   }
 
   static inline size_t composite_count = 0;
+  static inline size_t whole_transaction_count = 0;  // That composite snapshots have added.
   static inline size_t max_generation = 0;
 
  private:
@@ -92,6 +134,8 @@ class CloneModel : public TestShard {
     if (!tree.nodes.at(tree.inodes.at(parent)).is_directory) parent = GetParent(parent);
     return parent + "/" + static_cast<char>('a' + Draw(5));
   }
+
+  InodeId Map(InodeId inode) const { return branch_ ? AddBranchTag(branch_, inode) : inode; }
 
   MutationResult MutateVolume(VolumeId id, Operation operation) {
     Mutation mutation = MakeMutation(std::move(operation));
@@ -119,7 +163,7 @@ class CloneModel : public TestShard {
     const auto write_object = [&](uint64_t index, size_t count) {
       std::vector<uint64_t> tags(count);
       for (uint64_t& tag : tags) tag = ++last_tag_;
-      MutateVolume(id, WriteData{inode, index * kUnitBytes, false, MakeObject(id, tags)});
+      MutateVolume(id, WriteData{Map(inode), index * kUnitBytes, false, MakeObject(id, tags)});
       committed_objects_.insert({id, generation, last_object_sequence, PlacementGroupId(5)});
       write_units(index, tags);
     };
@@ -130,49 +174,91 @@ class CloneModel : public TestShard {
       for (uint64_t index = 0; index < 192; index += 64) write_object(index, 64);
     } else if (choice < 5) {
       units.resize(Draw(12));
-      MutateVolume(id, SetAttributes{.inode = inode, .size = units.size() * kUnitBytes});
+      MutateVolume(id, SetAttributes{.inode = Map(inode), .size = units.size() * kUnitBytes});
     } else if (choice < 8 && other != inode && !other_node.units.empty()) {
       const size_t count = std::min<size_t>(other_node.units.size(), 6);
-      MutateVolume(id, CopyRange{other, {0, count * kUnitBytes}, inode, kUnitBytes});
+      MutateVolume(id, CopyRange{Map(other), {0, count * kUnitBytes}, Map(inode), kUnitBytes});
       write_units(1, {other_node.units.begin(), other_node.units.begin() + count});
     } else {
       write_object(Draw(10), 1 + Draw(8));
     }
-    MutateVolume(id, CloseFile{inode});
+    MutateVolume(id, CloseFile{Map(inode)});
   }
 
-  void ChangeTree(VolumeId id) {
+  void ChangeTree(VolumeId id) { ChangeTree(id, Draw(20)); }
+
+  void ChangeTree(VolumeId id, uint64_t choice) {
     Tree& tree = volumes_.at(id).tree;
     const auto [path, inode] = DrawFrom(tree.inodes);
     const bool is_directory = tree.nodes.at(inode).is_directory;
     const std::string new_path = DrawNewPath(tree);
-    const InodeId new_parent = tree.inodes.at(GetParent(new_path));
+    const InodeId new_parent = Map(tree.inodes.at(GetParent(new_path)));
     const bool is_free = !tree.inodes.contains(new_path);
     const auto is_below = [&](const auto& entry) { return entry.first.starts_with(path + "/"); };
-    const uint64_t choice = Draw(20);
     if (choice < 5 && is_free) {
       const uint32_t mode = choice < 2 ? S_IFDIR : S_IFREG;
-      tree.inodes[new_path] = MutateVolume(id, CreateInode{new_parent, GetName(new_path), mode}).attributes->inode;
+      tree.inodes[new_path] =
+          RemoveBranchTag(MutateVolume(id, CreateInode{new_parent, GetName(new_path), mode}).attributes->inode);
       tree.nodes[tree.inodes[new_path]] = {.is_directory = mode == S_IFDIR};
     } else if (choice == 5 && is_free && !is_directory) {
-      MutateVolume(id, CreateLink{inode, new_parent, GetName(new_path)});
+      MutateVolume(id, CreateLink{Map(inode), new_parent, GetName(new_path)});
       tree.inodes[new_path] = inode;
     } else if (choice == 6 && is_free && !IsAtOrBelow(new_path, path)) {
-      MutateVolume(id, RenameEntry{tree.inodes.at(GetParent(path)), GetName(path), new_parent, GetName(new_path)});
+      MutateVolume(id, RenameEntry{Map(tree.inodes.at(GetParent(path))), GetName(path), new_parent, GetName(new_path)});
       for (const auto& [old_path, moved] : std::map(tree.inodes)) {
         if (!IsAtOrBelow(old_path, path)) continue;
         tree.inodes.erase(old_path);
         tree.inodes[new_path + old_path.substr(path.size())] = moved;
       }
     } else if (choice < 10 && !path.empty() && std::ranges::none_of(tree.inodes, is_below)) {
-      MutateVolume(id, RemoveEntry{tree.inodes.at(GetParent(path)), GetName(path), is_directory});
+      MutateVolume(id, RemoveEntry{Map(tree.inodes.at(GetParent(path))), GetName(path), is_directory});
       tree.inodes.erase(path);
       if (std::ranges::count(tree.inodes | std::views::values, inode) == 0) tree.nodes.erase(inode);
     } else if (choice == 10) {
-      MutateVolume(id, SetXattr{inode, kXattrName, tree.nodes.at(inode).xattr = std::to_string(++last_tag_)});
+      MutateVolume(id, SetXattr{Map(inode), kXattrName, tree.nodes.at(inode).xattr = std::to_string(++last_tag_)});
     } else if (!is_directory) {
       ChangeFile(id, inode);
     }
+  }
+
+  // Links and renames are frequent, because they change names and leave the content as it is.
+  void RunTransaction(VolumeId id) {
+    VolumeModel& volume = volumes_.at(id);
+    const Tree before = volume.tree;
+    const MutationResult begun = MutateVolume(id, BeginTransaction{kRootInode});
+    branch_ = GetBranchTag(begun.attributes->inode);
+    for (uint64_t count = 2 + Draw(5); count > 0; --count) ChangeTree(id, Draw(2) == 0 ? 5 + Draw(2) : Draw(13));
+    branch_ = BranchTag();
+    const TransactionId transaction(begun.version.value());
+    MutateVolume(id, CommitTransaction{transaction});
+    const bool allows_single_entry = Draw(4) > 0;
+    while (std::optional<volume::NextCommitStep> step = state->transactions().FindNextStep(id)) {
+      step->command.may_publish &= allows_single_entry || step->command.phase == volume::CommitPhase::kPublishing;
+      ASSERT_TRUE(Apply(step->command).ok());
+    }
+    const Result<Answer> answer =
+        state->queries().AnswerQuery({{id}, Version(), ListTransactionsQuery{transaction}}).answer;
+    ASSERT_EQ(std::get<TransactionList>(*answer).transactions.at(0).state, TransactionState::kCommitted);
+    while (state->transactions().FindEndedRoot(id)) ASSERT_TRUE(Apply(DeleteBranchRecordsCommand{id}).ok());
+    volume.transactions.push_back({before, volume.tree});
+  }
+
+  // It examines the paths that only `transaction` has changed between `base` and `source`.
+  static void CheckAllOrNothing(const TransactionModel& transaction, const Tree& base, const Tree& source,
+                                const Tree& composite) {
+    std::set<std::string> added_paths;
+    std::set<std::string> missing_paths;
+    for (const Tree* tree : {&transaction.before, &transaction.after}) {
+      for (const std::string& path : tree->inodes | std::views::keys) {
+        const auto before = transaction.before.Find(path);
+        const auto after = transaction.after.Find(path);
+        if (before == after || base.Find(path) != before || source.Find(path) != after) continue;
+        (composite.Find(path) == before ? missing_paths : added_paths).insert(path);
+      }
+    }
+    whole_transaction_count += !added_paths.empty();
+    ASSERT_TRUE(added_paths.empty() || missing_paths.empty())
+        << "it has the change of " << *added_paths.begin() << ", but not of " << *missing_paths.begin();
   }
 
   void Reclaim() {
@@ -223,9 +309,25 @@ class CloneModel : public TestShard {
     snapshot.is_released = true;
   }
 
-  void Compose(VolumeId id, const SnapshotModel& base, const std::string& name) {
+  void TakeSnapshot(VolumeId id, const std::string& name, bool is_released) {
     VolumeModel& volume = volumes_.at(id);
-    const Content live = volume.tree.GetContent();
+    const CreateSnapshotCommand command{.volume = id, .name = name, .attempt = LogIndex(is_released ? 1 : 0)};
+    volume.snapshots[name] = {Apply(command)->version, volume.tree};
+    if (is_released) Stage(id, volume.snapshots[name]);
+  }
+
+  // Meanwhile all snapshots have one version, so a partial release can have the same base and source.
+  void PublishDuringRevert(VolumeId id) {
+    ASSERT_TRUE(Apply(AdvanceRevertCommand{id, volume::RevertPhase::kRecallingLeases}).ok());
+    const std::string name = std::to_string(++last_tag_);
+    TakeSnapshot(id, name, /*is_released=*/true);
+    Compose(id, volumes_.at(id).snapshots.at(name), std::to_string(++last_tag_), /*changes_volume=*/false);
+  }
+
+  void Compose(VolumeId id, const SnapshotModel& base, const std::string& name, bool changes_volume = true) {
+    VolumeModel& volume = volumes_.at(id);
+    const Tree source = volume.tree;
+    const Content live = source.GetContent();
     Content expected = base.tree.GetContent();
     std::vector<std::string> paths;
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
@@ -239,6 +341,7 @@ class CloneModel : public TestShard {
       }
     }
     const auto disturb = [&] {
+      if (!changes_volume) return;
       for (int count = 0; count < 3; ++count) ChangeTree(id);
       Reclaim();
       Compact();
@@ -252,6 +355,9 @@ class CloneModel : public TestShard {
     ++composite_count;
     SnapshotModel& snapshot = volume.snapshots[name] = {*composite, ReadTree({id, *composite})};
     ASSERT_TRUE(snapshot.tree.GetContent() == expected);
+    for (const TransactionModel& transaction : volume.transactions) {
+      CheckAllOrNothing(transaction, base.tree, source, snapshot.tree);
+    }
     Stage(id, snapshot);
   }
 
@@ -287,10 +393,7 @@ class CloneModel : public TestShard {
     const size_t live_count = std::ranges::count(volumes_ | std::views::values, false, &VolumeModel::is_purged);
     const uint64_t choice = Draw(100);
     if (choice < 6 && volume.snapshots.size() < 5) {
-      const LogIndex attempt(Draw(3) > 0 ? 1 : 0);
-      volume.snapshots[name] = {Apply(CreateSnapshotCommand{.volume = id, .name = name, .attempt = attempt})->version,
-                                volume.tree};
-      if (attempt) Stage(id, volume.snapshots[name]);
+      TakeSnapshot(id, name, /*is_released=*/Draw(3) > 0);
     } else if (choice < 14 && drawn != nullptr && drawn->second.is_released) {
       Compose(id, drawn->second, name);
     } else if (choice < 18 && drawn != nullptr) {
@@ -299,7 +402,9 @@ class CloneModel : public TestShard {
       volume.snapshots.erase(volume.snapshots.find(drawn->first));
     } else if (choice == 18 && drawn != nullptr) {
       ASSERT_TRUE(Apply(RevertVolumeCommand{kGroup, id, drawn->first, name}).ok());
+      if (Draw(2) == 0) PublishDuringRevert(id);
       FinishRevert(id);
+      volume.transactions.clear();
       ASSERT_TRUE(Apply(DeleteSnapshotCommand{kGroup, id, name}).ok());
       volume.tree = drawn->second.tree;
     } else if (choice >= 19 && choice < 22 && (live_count < 4 || builds_chain)) {
@@ -315,6 +420,8 @@ class CloneModel : public TestShard {
     } else if (choice == 31) {
       Reopen();
       site_.Reopen();
+    } else if (choice >= 32 && choice < 35) {
+      RunTransaction(id);
     } else {
       ChangeTree(id);
     }
@@ -400,7 +507,8 @@ class CloneModel : public TestShard {
   }
 
   std::mt19937_64 random_;
-  TestShard follower_{{.cache_bytes = 64 * kKiB}};
+  TestShard follower_;
+  BranchTag branch_;  // Of the transaction in which ChangeTree runs, if any.
   TestReplica site_{{.page_record_count = 5}};
   std::map<VolumeId, VolumeModel> volumes_;
   VolumeId last_volume_ = kVolume;
@@ -417,6 +525,14 @@ TEST(CloneModelTest, EveryViewEqualsItsModel) {
   }
   EXPECT_GT(CloneModel::composite_count, 100);
   EXPECT_GT(CloneModel::max_generation, 18);
+}
+
+TEST(CloneModelTest, PartialReleaseHasAllOrNothingOfEachTransaction) {
+  for (uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    CloneModel(seed).RunReleases(/*step_count=*/120);
+  }
+  EXPECT_GT(CloneModel::whole_transaction_count, 500);
 }
 
 }  // namespace

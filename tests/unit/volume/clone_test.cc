@@ -30,6 +30,14 @@ class CloneTest : public testing::Test, public TestShard {
   VolumeId clone_ = kVolume;
 };
 
+TEST_F(CloneTest, PurgedSourceGetsNoNewClone) {
+  AddGeneration();
+  Create("later");
+  ASSERT_TRUE(Apply(DeleteShardVolumeCommand{kGroup, kVolume}).ok());
+  EXPECT_EQ(Apply(CreateShardCloneCommand{kGroup, kVolume, clone_ + 1}).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(Apply(CreateShardCloneCommand{kGroup, kVolume, clone_}).status(), Status()) << "a retry";
+}
+
 TEST_F(CloneTest, CreationIsConstantAndReadsDoNotGrowWithTheGenerations) {
   for (int index = 0; index < 2000; ++index) Create(std::to_string(index));
   for (int generation_count = 0; generation_count < 40; ++generation_count) {
@@ -54,7 +62,7 @@ TEST_F(CloneTest, FilesStayUnfinishedBeyondTheListOfTheSnapshot) {
   AddGeneration();
   for (const InodeId file : files) ASSERT_TRUE(Apply(AcceptUnfinishedCommand{kGroup, clone_, file}).ok());
   EXPECT_EQ(Apply(HoldVolumeCommand{kGroup, clone_, 1, 1s}).code(), ErrorCode::kBusy);
-  ASSERT_TRUE(Apply(AcceptUnfinishedCommand{kGroup, clone_, InodeId(), "/"}).ok());
+  ASSERT_TRUE(Apply(CountDirectoriesCommand{clone_, 1000}).ok());
   EXPECT_TRUE(Apply(HoldVolumeCommand{kGroup, clone_, 1, 1s}).ok());
   EXPECT_EQ(Apply(HoldVolumeCommand{kGroup, kVolume, 1, 1s}).code(), ErrorCode::kBusy);
 }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/volume/test_branches.h"
+#include "unit/volume/test_mirror.h"
 #include "unit/volume/test_transactions.h"
 
 namespace rowan {
@@ -136,6 +137,119 @@ TEST_F(CompositeSnapshotTest, MoveOfADirectoryAboveThePathsIsNotSplit) {
   EXPECT_EQ(Publish({"wood/tile"}), "") << "the release already has the move";
   RunTransaction([&](const TestTransaction& transaction) { rename(transaction, "steel", "iron"); });
   EXPECT_THAT(Publish({"steel/tile"}), HasSubstr("moved a directory above the paths to \"/iron\""));
+}
+
+TEST_F(CompositeSnapshotTest, CommitChangesADirectoryBelowOneThatItHasMovedIntoANewOne) {
+  const InodeId textures = Create("textures", S_IFDIR, wood_);
+  Create("old", S_IFREG, textures);
+  for (const FeatureVersion version : {kFeatureVersion5, kFeatureVersion6}) {
+    feature_version = version;
+    const std::string name = std::to_string(version.value());
+    release_ = CreateReleaseSnapshot(name + ".full");
+    const Version old_version = GetAttributes(textures).content_version;
+    const std::string old_name = GetView().ListDirectory(textures).at(0).name;
+    const InodeId old_parent = RunQuery(LookupQuery{wood_, ".."})->inode;
+    RunTransaction([&](const TestTransaction& transaction) {
+      const InodeId parent = Create(name, S_IFDIR, transaction.root);
+      ASSERT_TRUE(Mutate(RenameEntry{transaction.Map(old_parent), "wood", parent, "wood"}).ok());
+      ASSERT_TRUE(Mutate(RenameEntry{transaction.Map(textures), old_name, transaction.Map(textures), name}).ok());
+    });
+    // An entry of feature version 5 keeps its meaning, and a partial release must be right after it too.
+    EXPECT_EQ(GetAttributes(textures).content_version > old_version, version >= kFeatureVersion6);
+    ASSERT_EQ(Publish({"/"}), "");
+    EXPECT_EQ(GetView(release_).ListDirectory(textures).at(0).name, name);
+    EXPECT_GT(GetView(release_).RunQuery(GetAttributesQuery{textures})->content_version, old_version);
+  }
+}
+
+TEST_F(CompositeSnapshotTest, RenameOfAFileWithALinkInsideThePathsIsNotSplit) {
+  ASSERT_TRUE(Mutate(CreateLink{wood_tile_, steel_, "link"}).ok());
+  release_ = CreateReleaseSnapshot("second");
+  RunTransaction([&](const TestTransaction& transaction) {
+    ASSERT_TRUE(Mutate(RenameEntry{transaction.Map(wood_), "tile", transaction.Map(wood_), "previous"}).ok());
+    Rewrite(transaction.Map(steel_tile_));
+  });
+  EXPECT_THAT(Publish({"steel"}), HasSubstr("also changed \"/wood/previous\""));
+}
+
+TEST_F(CompositeSnapshotTest, XattrOfADirectoryThatAnEarlierPartialReleaseHasChangedIsNotSplit) {
+  ASSERT_TRUE(Mutate(SetXattr{steel_, "user.a", "old"}).ok());
+  release_ = CreateReleaseSnapshot("second");
+  RunTransaction([&](const TestTransaction& transaction) {
+    ASSERT_TRUE(Mutate(SetXattr{transaction.Map(steel_), "user.a", "new"}).ok());
+    Rewrite(transaction.Map(wood_tile_));
+  });
+  Create("unrelated", S_IFREG, steel_);
+  EXPECT_EQ(Publish({"steel/unrelated"}), "");
+  EXPECT_THAT(Publish({"wood"}), HasSubstr("also changed \"/steel\""));
+  EXPECT_THAT(Publish({"steel"}), HasSubstr("also changed \"/wood/tile\""));
+}
+
+TEST_F(CompositeSnapshotTest, PromotedMirrorThatHasNotRecordedItsLastRoundNeedsAFullRelease) {
+  TestShard source;
+  source.Create("tile");
+  TestMirror mirror;
+  const auto update_mirror = [&](const std::string& name) {
+    mirror.round_version = source.CreateSnapshot(name);
+    ASSERT_TRUE(mirror.CopyPages(source));
+  };
+  mirror.shard.feature_version = kFeatureVersion4;
+  update_mirror("first");
+  const Version base = mirror.shard.CreateReleaseSnapshot("first");
+  source.Create("new");
+  update_mirror("second");
+  ASSERT_TRUE(mirror.shard.Apply(PromoteMirrorCommand{kGroup, kVolume}).ok());
+  mirror.shard.feature_version = kFeatureVersion6;
+  for (const char* name : {"partial", "again"}) {
+    EXPECT_THAT(ComposeSnapshot(mirror.shard, kVolume, name, base, {"new"}).status().message, HasSubstr("a mirror"));
+  }
+  const Version full = mirror.shard.CreateReleaseSnapshot("full");
+  EXPECT_EQ(ComposeSnapshot(mirror.shard, kVolume, "partial", full, {"new"}).status(), Status());
+}
+
+TEST_F(CompositeSnapshotTest, AncestorThatTheBaseHasUnlinkedIsCountedOnce) {
+  CreateSnapshot("before");
+  ASSERT_TRUE(Mutate(RemoveEntry{wood_, "tile"}).ok());
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "wood", /*is_directory=*/true}).ok());
+  const Version base = release_ = CreateReleaseSnapshot("second");
+  ASSERT_TRUE(Apply(RevertVolumeCommand{kGroup, kVolume, "before", "backup"}).ok());
+  while (const auto revert = state->backups().FindState(kVolume)->revert) {
+    ASSERT_TRUE(Apply(AdvanceRevertCommand{kVolume, revert->phase}).ok());
+  }
+  ASSERT_EQ(Publish({"wood/tile"}), "");
+  TestReplica site;
+  site.Stage(GetDifferenceSource(), Version(), base);
+  site.Stage(GetDifferenceSource(), base, release_);
+  EXPECT_TRUE(site.replica->HasSnapshot({kVolume, release_}));
+}
+
+TEST_F(CompositeSnapshotTest, InconsistentMapIsNamedByTheCheckAndIsNoBase) {
+  CreateReleaseSnapshot("corrupt");
+  release_ = *Apply(BeginCompositeCommand{kVolume, "corrupt", release_});
+  const volume::Key key(volume::RecordKey{volume::RecordKind::kInode, wood_tile_});
+  ASSERT_TRUE(Apply(ExtendCompositeCommand{kVolume, release_, {{std::string(key), std::nullopt}}, true}).ok());
+  EXPECT_THAT(CheckMap(kVolume).damaged_files, testing::ElementsAre(HasSubstr("partial release")));
+  Rewrite(steel_tile_);
+  EXPECT_THAT(Publish({"steel"}), HasSubstr("would be inconsistent"));
+  DeleteSnapshot("corrupt");
+  EXPECT_THAT(CheckMap(kVolume).damaged_files, testing::IsEmpty());
+}
+
+TEST_F(CompositeSnapshotTest, CommitLogHasEachDirectoryOfADeepTreeOnce) {
+  constexpr size_t kDepth = 200;
+  RunTransaction([&](const TestTransaction& transaction) {
+    InodeId directory = transaction.root;
+    for (size_t index = 0; index < kDepth; ++index) directory = Create(std::string(255, 'd'), S_IFDIR, directory);
+  });
+  Reopen();
+  size_t byte_count = 0;
+  for (const auto& [key, value] : disk.values) {
+    if (key.starts_with(volume::MakeVolumeKey(kVolume, volume::VolumeTable::kCommittedInodes).view())) {
+      byte_count += value.size();
+    }
+  }
+  EXPECT_GT(byte_count, kDepth * 255);
+  EXPECT_LT(byte_count, 8 * kDepth * 255);
 }
 
 TEST_F(CompositeSnapshotTest, RevertOfATransactionIsNotSplit) {

@@ -19,9 +19,10 @@ inline Result<Version> ComposeSnapshot(
     const auto read_history = [&](std::function<void(volume::RecordHistory&)> read) -> Task<Status> {
       co_return shard.state->transactions().ReadCompositeInputs(volume, composite, read);
     };
-    ROWAN_ASSIGN_OR_RETURN(
-        const volume::Overrides overrides,
-        Simulator(1).Run(volume::PlanComposite(read_history, {composite, base, source.version, paths})));
+    ROWAN_ASSIGN_OR_RETURN(const volume::Overrides overrides,
+                           Simulator(1).Run(volume::PlanComposite(
+                               read_history, {composite, base, source.version, paths,
+                                              shard.feature_version >= kFeatureVersion6, shard.options.list_bounds})));
     ExtendCompositeCommand command{volume, composite};
     for (const auto& [key, payload] : overrides) command.overrides.push_back({std::string(volume::Key(key)), payload});
     // A new leader repeats the pages of its predecessor.
