@@ -166,6 +166,27 @@ def test_copy_finds_a_source_that_the_destination_s_mount_shows(shots_cluster, a
 
 
 @requires_root
+def test_copy_reads_nothing_that_a_mount_point_hides(asset_paths):
+    local, remote = asset_paths
+    create_asset(local / "contracts")
+    for source in ("shots:asset", "shots:asset/contracts", "shots:asset/contracts/model", local, remote):
+        result = run_in_container(f"mount -t tmpfs none {local}/contracts", f"rowan tree copy {source} {local}/../copy")
+        assert result.returncode == 1 and os.listdir(remote.parent) == ["asset"], source
+
+
+@requires_root
+def test_copy_by_volume_path_needs_no_listing_of_the_root(shots_cluster, asset_paths):
+    local, remote = asset_paths
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    home = create_asset(local.with_name("home"))
+    os.chown(home, USER_ID, USER_ID)
+    local.parent.chmod(0o711)
+    assert run_in_container("", f"rowan tree copy shots:asset {home}/live", USER_ID).stderr == ""
+    run_rowan("tree", "copy", "shots@monday:/asset", home / "monday")
+    assert read_tree(remote.with_name("home")) == {"model": "old", "live/model": "old", "monday/model": "old"}
+
+
+@requires_root
 def test_view_does_not_outlast_a_lockout(shots_cluster, asset_paths):
     local, remote = asset_paths
     shot = create_asset(local / "shot")

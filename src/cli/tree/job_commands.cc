@@ -1,4 +1,5 @@
 // `rowan tree remove` and `rowan tree copy`.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -11,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/tree/tree_directory.h"
+#include "client/read/granted_paths.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "runtime/process_status.h"
 
@@ -100,30 +102,55 @@ Result<CopySource> LocateMountedSource(const GlobalOptions& options, const fs::p
   const Result<TreeDirectoryId> identity = base->Call(IdentifyCall());
   std::optional<CopySource> source = identity.ok() ? CopySource{*identity} : LocateSnapshotSource(options, *base);
   if (!source) return identity.status();
-  // `cp -a` would copy what is mounted there, and not what that hides.
-  ROWAN_RETURN_IF_ERROR(base->CheckForMountPoints(name));
   source->path = fs::path(source->path) / name;
   return *std::move(source);
 }
 
-Result<CopySource> LocateSource(const GlobalOptions& options, const TreePath& path) {
-  if (!path.volume) return LocateMountedSource(options, path.path);
-  return CopySource{{.volume_name = path.volume->volume_name}, path.volume->snapshot_name, path.path};
-}
-
-// The token of the highest directory of the same mount and volume that `..` leads to from `directory`, or 0.
-uint64_t FindTopToken(const GlobalOptions& options, const TreeDirectory& directory) {
-  uint64_t token = 0;
+// `directory`, and the directories of the same file system that `..` leads to from it.
+std::vector<fs::path> ListAncestors(const TreeDirectory& directory) {
+  std::vector<fs::path> ancestors;
   const std::optional<dev_t> device = FindDeviceNumber(directory.GetLocalPath());
   fs::path ancestor = directory.GetLocalPath();
   for (fs::path names = ReadLink(ancestor); FindDeviceNumber(ancestor) == device; names = names.parent_path()) {
-    if (const Result<TreeDirectoryId> identity = IdentifyDirectory(options, {.path = ancestor}); identity.ok()) {
-      token = identity->token;
-    }
+    ancestors.push_back(ancestor);
     if (!names.has_filename()) break;
     ancestor /= "..";
   }
-  return token;
+  return ancestors;
+}
+
+// For a destination in a mount, VOLUME:PATH stands for that path from the volume's root in the same mount.
+Result<CopySource> LocateSource(const GlobalOptions& options, const TreePath& path, TreeDirectory& destination) {
+  if (!path.volume) return LocateMountedSource(options, path.path);
+  const CopySource source{{.volume_name = path.volume->volume_name}, path.volume->snapshot_name, path.path};
+  ROWAN_ASSIGN_OR_RETURN(const TreeDirectoryId identity, destination.Call(IdentifyCall()));
+  // Without a token, the destination is no mount, or one of 0.5.
+  if (identity.token == 0) return source;
+  if (identity.volume_name != source.base.volume_name) {
+    return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is not volume {:?}, and only one volume can share data",
+                     source.base.volume_name, identity.volume_name);
+  }
+  for (fs::path root : ListAncestors(destination)) {
+    if (struct stat status{}; stat(root.c_str(), &status) != 0 || status.st_ino != identity.root_node) continue;
+    if (!source.snapshot_name.empty()) root = root / kSnapshotListName / source.snapshot_name;
+    for (const std::string& name : SplitPath(source.path)) root /= name;
+    return LocateMountedSource(options, root);
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   "the destination's mount does not show the root of volume {:?}; name both paths in that mount, or "
+                   "both as VOLUME:PATH",
+                   identity.volume_name);
+}
+
+// The token of the highest of ListAncestors that the caller can open, or 0.
+uint64_t FindTopToken(const GlobalOptions& options, const TreeDirectory& directory) {
+  const std::vector<fs::path> ancestors = ListAncestors(directory);
+  for (auto ancestor = ancestors.rbegin(); ancestor != ancestors.rend(); ++ancestor) {
+    if (const Result<TreeDirectoryId> identity = IdentifyDirectory(options, {.path = *ancestor}); identity.ok()) {
+      return identity->token;
+    }
+  }
+  return 0;
 }
 
 // After the first SIGINT or SIGTERM it cancels the job, and still learns its outcome.
@@ -150,8 +177,8 @@ Result<TreeJobStatus> RunJob(TreeDirectory& directory, BeginCall begin) {
   }
 }
 
-// A mount accepts a source that was opened in it. One from another mount of the volume, or in the form VOLUME:PATH,
-// must be below a directory that the caller can open from the destination.
+// A mount accepts a source that was opened in it. One from another mount of the volume must be below a directory that
+// the caller can open from the destination.
 Result<TreeJobStatus> RunCopyJob(const GlobalOptions& options, const TreeEntry& entry, const CopySource& source) {
   Result<TreeJobStatus> status = RunJob(*entry.directory, CopyCall{source, entry.name, source.base.token});
   if (status.code() != ErrorCode::kStale || entry.directory->GetLocalPath().empty()) return status;
@@ -189,8 +216,8 @@ Status CopyTreeToPath(const GlobalOptions& options, const CopyArguments& argumen
   if (arguments.source.path.size() > PATH_MAX) {
     return MakeError(ErrorCode::kNameTooLong, "SOURCE has more than {} bytes", PATH_MAX);
   }
-  ROWAN_ASSIGN_OR_RETURN(const CopySource source, LocateSource(options, arguments.source));
   ROWAN_ASSIGN_OR_RETURN(const TreeEntry entry, OpenEntry(options, arguments.destination));
+  ROWAN_ASSIGN_OR_RETURN(const CopySource source, LocateSource(options, arguments.source, *entry.directory));
   ROWAN_ASSIGN_OR_RETURN(const TreeJobStatus status, RunCopyJob(options, entry, source));
   std::string text = fmt::format("Copied {} files and directories to {:?}. They share {} with the source.",
                                  status.inode_count, arguments.destination.text, FormatSize(status.byte_count));

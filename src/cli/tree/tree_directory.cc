@@ -38,6 +38,7 @@ class MountedDirectory final : public TreeDirectory {
  private:
   Result<TreeReply> SendCall(TreeCall call) override {
     if (auto* removal = std::get_if<RemoveCall>(&call)) removal->descriptor = descriptor_.get();
+    if (auto* identify = std::get_if<IdentifyCall>(&call)) identify->descriptor = descriptor_.get();
     TransactionBuffer buffer = EncodeBuffer(call);
     const int result = ChangesVolume(call) ? SendChangingIoctl(descriptor_.get(), kTreeIoctl, buffer)
                                            : ioctl(descriptor_.get(), kTreeIoctl, &buffer);

@@ -42,12 +42,16 @@ struct TreeDirectoryId {
   std::string volume_name;
 
   static constexpr size_t kBaseFieldCount = 3;
-  uint64_t token = 0;  // From a mount: proves to one CopyCall that the caller has opened this directory.
+  uint64_t token = 0;      // From a mount: proves to one CopyCall that the caller has opened this directory.
+  uint64_t root_node = 0;  // From a mount that has the volume's root: its st_ino.
 };
 
 struct IdentifyCall {
   static constexpr bool kChangesVolume = false;
   using Reply = TreeDirectoryId;
+
+  static constexpr size_t kBaseFieldCount = 0;
+  std::optional<uint32_t> descriptor;  // In a mount: that of the ioctl.
 };
 
 // These two begin a tree job (rpc/schema/tree_job.h) that removes or adds `name`. The caller can forge an identity, so

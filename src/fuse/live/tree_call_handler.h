@@ -26,12 +26,14 @@ class TreeCallHandler {
     VolumeId volume;
     InodeId inode;
     TimePoint time;
+    Result<std::vector<std::string>> submounts;
   };
 
   Task<Result<TreeReply>> ExecuteCall(fuse_req_t request, Target target, TreeCall call);
-  Result<uint64_t> IssueToken(const TreeDirectoryId& directory);
-  // The directory of `token`, which is valid once. kStale if it is unknown, or of another volume.
-  Result<InodeId> RedeemToken(uint64_t token, VolumeId volume);
+  Result<uint64_t> IssueToken(IdentifiedDirectory directory);
+  // The directory of the token of `copy`, which is valid once. kStale if it is unknown, or of another volume. kBusy if
+  // the source may have or cross a mount point.
+  Result<InodeId> RedeemToken(const CopyCall& copy, VolumeId volume);
 
   Runtime& runtime_;
   CallerInspector& inspector_;

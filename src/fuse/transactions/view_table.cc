@@ -112,6 +112,9 @@ std::vector<ViewTable::View*> ViewTable::ListJobViews(uint32_t volume_index) {
 
 void ViewTable::RemoveJobHandle(View& view) {
   view.state.job_handle = 0;
+  // Without them, a mount of 0.5 can decode the record again.
+  view.state.job_tag = 0;
+  view.state.followed_symlinks.clear();
   view.Store();
   job_slots_.erase(view.state.slot);
 }
