@@ -56,13 +56,15 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
   return report;
 }
 
-Status ObjectChecker::AddForwardedObjects(const VolumeInfo& volume, std::set<ObjectId>& objects) {
+Status ObjectChecker::AddForwardedObjects(const VolumeInfo& volume, LostObjects& objects) {
   for (ListVolumeObjectsRequest request{volume.group, volume.id}; objects.size() < kMaxListedObjects;) {
     ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, admin_.CallShard(request));
     if (page.empty()) break;
     request.after = page.back().object;
     for (const ObjectUsage& usage : page) {
-      if (usage.forward && objects.contains(usage.forward->object)) objects.insert(usage.object);
+      if (!usage.forward) continue;
+      std::vector<ByteRange> ranges = FindLostParts(objects, *usage.forward);
+      if (!ranges.empty()) objects[usage.object] = std::move(ranges);
     }
   }
   return {};
@@ -107,7 +109,8 @@ Status ObjectChecker::ConfirmSuspects(const VolumeInfo& volume, std::vector<Insp
     } else if (suspect.MayBeReadable() || has_moved) {
       ++report.unreachable_object_count;
     } else if (++report.lost_object_count <= kMaxListedObjects) {
-      report.lost_objects.insert(suspect.usage.object);
+      report.lost_objects[suspect.usage.object] =
+          suspect.damaged_ranges.empty() ? std::vector<ByteRange>{{0, suspect.usage.size}} : suspect.damaged_ranges;
       audit.objects.push_back(suspect.usage);
     }
   }

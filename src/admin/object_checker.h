@@ -6,11 +6,11 @@
 
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "admin/affected_files.h"
 #include "store_client/object_inspector.h"
 
 namespace rowan {
@@ -30,7 +30,7 @@ struct VolumeCheckReport {
   uint64_t lost_object_count = 0;
   // Copies that failed verification, which makes their store repair them.
   uint64_t damaged_copy_count = 0;
-  std::set<ObjectId> lost_objects;  // At most kMaxListedObjects.
+  LostObjects lost_objects;  // At most kMaxListedObjects.
 };
 
 class ObjectChecker {
@@ -52,7 +52,7 @@ class ObjectChecker {
   void InspectObjects(std::vector<Inspection>& inspections);
   Status ConfirmSuspects(const VolumeInfo& volume, std::vector<Inspection> suspects, VolumeCheckReport& report);
   // Adds the objects that are forwarded to one of `objects`, because files name those.
-  Status AddForwardedObjects(const VolumeInfo& volume, std::set<ObjectId>& objects);
+  Status AddForwardedObjects(const VolumeInfo& volume, LostObjects& objects);
   Status RemoveUnreferenced(GroupId shard, std::vector<Inspection>& suspects);
 
   AdminClient& admin_;

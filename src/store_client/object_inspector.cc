@@ -63,6 +63,7 @@ Task<> ObjectInspector::InspectInBucket(std::string description, std::vector<Nod
         co_await rpc_client_.Call(stores[index].address, request, kS3TransferTimeout, silence_timeout_);
     const Status error = response.ok() ? response->status : response.status();
     copy = error.ok() ? Result<CopyInfo>(response->copy) : error;
+    if (copy.ok() && copy->size == inspection.usage.size) inspection.damaged_ranges = response->damaged_ranges;
   }
   if (!copy.ok()) {
     store_failures_.try_emplace(description, copy.status());

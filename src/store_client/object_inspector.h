@@ -22,6 +22,7 @@ struct Inspection {
   // By fragment index, or for a copied object by holder.
   std::bitset<kMaxMemberCount> intact;
   std::bitset<kMaxMemberCount> unanswered;
+  std::vector<ByteRange> damaged_ranges;  // Of an object in a bucket, if the rest of it is readable.
 
   bool IsComplete() const { return intact.count() >= expected_count; }
   bool IsReadable() const { return intact.count() >= required_count; }

@@ -14,6 +14,7 @@ from harness.s3_proxy import Response, S3Proxy, create_error
 from harness.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, S3Server, write_credentials
 
 MIB = 1 << 20
+SEGMENT_SIZE = 256 << 10
 PLAINTEXT_MARK = b"the hero dies in the last reel"
 LISTING_PAGE_SIZE = 1000
 MOVE_TIMEOUT = 300
@@ -265,3 +266,37 @@ def test_commands_name_what_is_wrong_with_a_bucket(create_cluster, fuse, server,
     server.send_request("PUT", f"/{bucket}/{key}", body=flip_bit(Response(200, {}, stored)).body)
     wait_until(lambda: "/frame" in cluster.run("fsck", check=False).stdout, "fsck names the damaged file")
     assert_no_secrets(cluster, "another-secret")
+
+
+def create_archived_show(create_cluster, server, tmp_path, contents):
+    """Returns the cluster, its bucket and the class's directory there."""
+    cluster, bucket = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0), server.create_bucket()
+    added = cluster.run_json("storage-class", "add", "archive", "--s3", f"http://127.0.0.1:{server.port}/{bucket}",
+                             "--credentials", write_credentials(tmp_path / "credentials"))
+    cluster.run("volume", "create", "show")
+    writer = cluster.mount("show")
+    for name, content in contents.items():
+        (writer.path / name).write_bytes(content)
+    writer.stop()
+    cluster.run("volume", "set", "show", "--cold-class", "archive", "--cold-after", 0)
+    wait_until_archived(cluster)
+    return cluster, bucket, added["directory"]
+
+
+def test_fsck_lists_only_the_files_in_a_damaged_segment(create_cluster, fuse, server, tmp_path):
+    contents = {f"frame.{index}": random.Random(index).randbytes(SEGMENT_SIZE // 2) for index in range(12)}
+    cluster, bucket, prefix = create_archived_show(create_cluster, server, tmp_path, contents)
+    objects = list_data_objects(server, bucket, prefix)
+    key = max(objects, key=objects.get)
+    stored = bytearray(server.send_request("GET", f"/{bucket}/{key}"))
+    stored[100] ^= 1
+    server.send_request("PUT", f"/{bucket}/{key}", body=bytes(stored))
+    assert len(cluster.try_json("fsck")["affected_files"]) == 2
+
+
+def test_recall_of_a_clone_includes_its_snapshots(create_cluster, fuse, server, tmp_path):
+    cluster, _, _ = create_archived_show(create_cluster, server, tmp_path, {"plate": random.Random(1).randbytes(MIB)})
+    cluster.run("volume", "clone", "show", "sequel")
+    cluster.run("snapshot", "create", "sequel", "approved")
+    (cluster.mount("sequel").path / "plate").unlink()
+    assert cluster.run_json("volume", "recall", "sequel")["recalled_bytes"] == MIB

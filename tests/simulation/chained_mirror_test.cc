@@ -65,8 +65,9 @@ class ChainedMirrorTest : public ScenarioTest, public testing::WithParamInterfac
 
 TEST_P(ChainedMirrorTest, EachMirrorShowsASubsequenceOfTheSource) {
   SimulatedClient& writer = MountVolume();
-  for (const char* name : kFileNames)
+  for (const char* name : kFileNames) {
     ASSERT_THAT(Run(writer.volume().Mutate(CreateInode{kRootInode, name, S_IFDIR})), IsOk());
+  }
   ASSERT_THAT(cluster_->Publish(kChannel, {kVolumeName}), IsOk());
   SimulatedMirror mirror(*cluster_);
   ASSERT_THAT(Run(mirror.Update(volume_.id, "second")), IsOk());

@@ -108,8 +108,9 @@ class RoundCopier {
       request.cursor = std::move(page.next_cursor);
     } while (!request.cursor.empty());
     co_await checkpoints.Join();
-    if (!failure_.is_set() && resends_extended_inodes_)
+    if (!failure_.is_set() && resends_extended_inodes_) {
       ROWAN_CO_RETURN_IF_ERROR(co_await ResendExtendedInodes(request.group));
+    }
     if (!failure_.is_set() && !ReadsLaterVersion()) ROWAN_CO_RETURN_IF_ERROR(co_await RecoverLostFiles());
     if (!failure_.is_set() && !ReadsLaterVersion()) ROWAN_CO_RETURN_IF_ERROR(co_await RecoverLostRanges());
     failure_.Set(Status());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rpc/method.h"
+#include "rpc/schema/file_types.h"
 #include "rpc/schema/request_id.h"
 #include "rpc/schema/store.h"
 
@@ -138,6 +139,10 @@ struct InspectS3ObjectResponse {
   Status status;
   CopyInfo copy;
   uint64_t digest = 0;  // As in PutS3ObjectResponse, if the content has been verified.
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // Of a corrupt copy: the segments that fail authentication, in order, if the rest of `copy.size` bytes is intact.
+  std::vector<ByteRange> damaged_ranges;
 };
 
 struct InspectS3ObjectRequest {

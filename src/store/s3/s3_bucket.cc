@@ -148,6 +148,36 @@ Task<Result<uint64_t>> S3Bucket::VerifyObject(ObjectId object, size_t size) {
   co_return digest;
 }
 
+Task<Result<std::vector<ByteRange>>> S3Bucket::FindDamagedSegments(ObjectId object, size_t size) {
+  constexpr int kReadCount = 2;
+  const SegmentCipher cipher(settings_.encryption_key, object);
+  std::vector<bool> is_intact(CountSegments(size));
+  const auto check_part = [&](uint32_t first_segment) -> Task<Status> {
+    const size_t segment_count = std::min<size_t>(kSegmentsPerPart, is_intact.size() - first_segment);
+    const auto part_begin = is_intact.begin() + first_segment;
+    const auto part_end = part_begin + static_cast<ptrdiff_t>(segment_count);
+    for (int count = 0; count < kReadCount && std::find(part_begin, part_end, false) != part_end; ++count) {
+      const auto read_part = [&] {
+        return GetRangeOnce(FormatS3Key(settings_, object), uint64_t{first_segment} * kEncryptedSegmentBytes,
+                            segment_count * kEncryptedSegmentBytes);
+      };
+      ROWAN_CO_ASSIGN_OR_RETURN(const S3Range range, co_await RunWithRetries(read_part));
+      const std::string_view bytes = range.data.view();
+      for (size_t index = 0; index < segment_count && index * kEncryptedSegmentBytes < bytes.size(); ++index) {
+        const std::string_view segment = bytes.substr(index * kEncryptedSegmentBytes, kEncryptedSegmentBytes);
+        if (cipher.Decrypt(first_segment + index, segment).ok()) is_intact[first_segment + index] = true;
+      }
+    }
+    co_return Status();
+  };
+  ROWAN_CO_RETURN_IF_ERROR(co_await HandleParts(size, check_part));
+  std::vector<ByteRange> ranges;
+  for (size_t index = 0; index < is_intact.size(); ++index) {
+    if (!is_intact[index]) ranges.push_back({index * kSegmentBytes, kSegmentBytes});
+  }
+  co_return ranges;
+}
+
 Task<InspectS3ObjectResponse> S3Bucket::InspectObject(ObjectId object, bool verifies_content) {
   // The response to a HEAD would not tell a missing object from a missing bucket.
   const Result<S3Range> first_byte =
@@ -161,6 +191,11 @@ Task<InspectS3ObjectResponse> S3Bucket::InspectObject(ObjectId object, bool veri
     digest = MakeError(ErrorCode::kCorrupt);
   } else if (verifies_content) {
     digest = co_await VerifyObject(object, size);
+    if (digest.code() == ErrorCode::kCorrupt) {
+      if (Result<std::vector<ByteRange>> ranges = co_await FindDamagedSegments(object, size); ranges.ok()) {
+        co_return {.copy = {CopyState::kCorrupt, static_cast<uint32_t>(size)}, .damaged_ranges = *std::move(ranges)};
+      }
+    }
   }
   if (digest.ok()) co_return {.copy = {CopyState::kPresent, static_cast<uint32_t>(size)}, .digest = *digest};
   if (digest.code() == ErrorCode::kNotFound) co_return {.copy = {CopyState::kMissing}};

@@ -48,6 +48,8 @@ class S3Bucket {
   Task<Result<SegmentRun>> ReadSegmentsOnce(ObjectId object, uint32_t first_segment, uint32_t segment_count);
   // Returns the digest.
   Task<Result<uint64_t>> VerifyObject(ObjectId object, size_t size);
+  // Those that fail authentication in each of two reads, as ranges of the decrypted object.
+  Task<Result<std::vector<ByteRange>>> FindDamagedSegments(ObjectId object, size_t size);
   Status RecordWrongBytes(const ObjectId& object, const Status& cause);
 
   Runtime& runtime_;

@@ -166,8 +166,9 @@ Task<> S3Service::MaintainMarker(Class& storage_class) {
     const Result<uint64_t> token = co_await ownership.CheckMarker();
     if (!is_due || !token.ok()) continue;
     const bool is_unchanged = std::exchange(previous_token, *token) == *token;
-    if (ownership.has_proof() && (index == 0 || is_unchanged) && !(co_await ownership.RotateToken(*token)).ok())
+    if (ownership.has_proof() && (index == 0 || is_unchanged) && !(co_await ownership.RotateToken(*token)).ok()) {
       continue;
+    }
     check_time = start_time + kOwnerTokenInterval + (index == 0 ? -kMarkerPollInterval / 2 : kMarkerPollInterval);
   }
 }
