@@ -128,6 +128,24 @@ class Recall {
   TaskGroup requests_;
 };
 
+// A clone's own objects do not include those that only its snapshots share with its ancestors.
+Status AddSnapshotTrees(AdminClient& admin, const VolumeInfo& volume, Recall& recall) {
+  std::set<Version> versions;
+  for (const bool lists_deleted : {false, true}) {
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(volume, ListSnapshotsQuery{lists_deleted}));
+    for (const SnapshotInfo& snapshot : snapshots) versions.insert(snapshot.version);
+  }
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
+  for (const Version version : versions) {
+    ViewReader reader(*pool, {volume.id, version});
+    const Result<Attributes> root = admin.runtime().Run(reader.ResolvePath(""));
+    const Status status = root.ok() ? admin.runtime().Run(recall.AddTree(reader, *root)) : root.status();
+    // The snapshot may have been purged since the listing.
+    if (!status.ok() && status.code != ErrorCode::kStale) return status;
+  }
+  return {};
+}
+
 Result<uint64_t> RecallLocation(AdminClient& admin, const VolumeLocation& location) {
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin.FindVolume(location.reference.volume_name));
   const std::string& snapshot_name = location.reference.snapshot_name;
@@ -169,6 +187,7 @@ Result<uint64_t> RecallLocation(AdminClient& admin, const VolumeLocation& locati
     }
     ROWAN_RETURN_IF_ERROR(runtime.Run(recall.AddTree(reader, root)));
   }
+  if (is_whole_volume && inherits_cold_objects) ROWAN_RETURN_IF_ERROR(AddSnapshotTrees(admin, volume, recall));
   return runtime.Run(recall.Finish());
 }
 
