@@ -147,6 +147,15 @@ bool IsNewer(const MirroredSettings& settings, const MirroredSettings& other) {
   return has_higher_index == is_read_later ? is_read_later : settings.catalog_time > other.catalog_time;
 }
 
+bool MayBeNewer(const MirroredSettings& settings, const MirroredSettings& other) {
+  if (IsNewer(settings, other)) return true;
+  if (settings.source_cluster != other.source_cluster || !settings.catalog_index || !other.catalog_index ||
+      settings.catalog_index == other.catalog_index) {
+    return false;
+  }
+  return settings.read_time > other.read_time || settings.catalog_time > other.catalog_time;
+}
+
 std::set<std::string> ListReleasedChannels(const MirroredSettings& settings) {
   std::set<std::string> channels;
   for (const MirroredRelease& release : ListEntries<MirroredRelease>(settings)) channels.insert(release.channel);

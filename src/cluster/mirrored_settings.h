@@ -23,6 +23,8 @@ Status ValidateSettings(const MirroredSettings& settings);
 
 // Whether both come from one cluster, and `settings` were read after `other`.
 bool IsNewer(const MirroredSettings& settings, const MirroredSettings& other);
+// Also true if the two clocks disagree, because the index decides only for a source that has not been restored.
+bool MayBeNewer(const MirroredSettings& settings, const MirroredSettings& other);
 
 template <typename Entry>
 std::vector<Entry> ListEntries(const MirroredSettings& settings) {

@@ -22,8 +22,9 @@ Result<NewerMirrors> NewerMirrors::Fetch(AdminClient& admin, VolumeId promoted_v
     if (!silent_shards.contains(volume.group)) {
       const Result<BackupStatus> status = admin.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
       Result<MirroredSettings> other = status.ok() ? GetMirroredSettings(*status) : status.status();
-      if (other.ok() && IsNewer(*other, result.promoted_settings_)) {
-        result.mirrors_.push_back({volume.name, /*has_answered=*/true, *std::move(other)});
+      if (other.ok() && MayBeNewer(*other, result.promoted_settings_)) {
+        const bool is_order_unknown = MayBeNewer(result.promoted_settings_, *other);
+        result.mirrors_.push_back({volume.name, /*has_answered=*/true, *std::move(other), is_order_unknown});
       }
       if (!IsRetryable(status.code())) continue;
       silent_shards.insert(volume.group);
@@ -75,6 +76,7 @@ Result<std::string> NewerMirrors::FindObjection(const MirroredRelease& release, 
 }
 
 std::string NewerMirrors::Mirror::DescribeObjection() const {
+  if (is_order_unknown) return fmt::format("A clock was wrong, so the mirror {} may have newer settings", volume_name);
   return has_answered ? fmt::format("The mirror {} has newer settings", volume_name)
                       : fmt::format("The settings of {} are unknown, because its shard does not answer", volume_name);
 }

@@ -35,6 +35,7 @@ class NewerMirrors {
     std::string volume_name;
     bool has_answered = false;
     MirroredSettings settings;
+    bool is_order_unknown = false;
 
     std::string DescribeObjection() const;
   };

@@ -86,5 +86,13 @@ TEST(RecoveryCommandsTest, SettingsAreOrderedDespiteARestoreOrOneWrongClock) {
   EXPECT_FALSE(IsNewer({ClusterId(2), LogIndex(12), 10s}, earlier));
 }
 
+TEST(RecoveryCommandsTest, SettingsAfterARestoreMayBeNewerDespiteOneWrongClock) {
+  const MirroredSettings earlier{ClusterId(1), LogIndex(10), /*read_time=*/5s, {}, /*catalog_time=*/5s};
+  EXPECT_TRUE(MayBeNewer({ClusterId(1), LogIndex(3), 2s, {}, 6s}, earlier));
+  EXPECT_TRUE(MayBeNewer({ClusterId(1), LogIndex(3), 6s, {}, 2s}, earlier));
+  EXPECT_FALSE(MayBeNewer(earlier, {ClusterId(1), LogIndex(3), 6s, {}, 6s}));
+  EXPECT_FALSE(MayBeNewer(earlier, {ClusterId(1), LogIndex(11), 6s, {}, 6s}));
+}
+
 }  // namespace
 }  // namespace rowan
