@@ -47,3 +47,32 @@ The first runs read 213 to 246 MiB/s with one thread and 360 with eight, against
 | The mount, for Ganesha; for a local reader | 280; 170 | 9,700; 600 |
 
 Without its attribute cache, Ganesha opens, examines and closes a file or its directory about ten times for each NFS open. That is the price of fresh answers, and halves the rate of small files.
+
+## Ganesha or the kernel's server
+
+Four bugs came from Ganesha acting as root, or from its own habits: [export-2](bugs/access/export-2.md), [export-8](bugs/unfinished-files/export-8.md),
+[export-10](bugs/directories/export-10.md) and [export-16](bugs/access/export-16.md). So I exported a mount by the nfsd of Debian's 6.1, in the emulated guest, to that kernel's own client.
+
+| Check | Result |
+|---|---|
+| A user whom an ACL denies; another user | Refused; admitted |
+| Unfinished files 6 s after a `cp` | None |
+| Versions of the volume for a `cp` of 3 MiB: on the mount; through nfsd | 15; 779 |
+
+Its permissions are right, but every 4 KiB becomes a commit of its own. I take the cause to be that nfsd passes a write as one kernel buffer for each page, and that FUSE sends each buffer of a direct
+handle as a request; I did not trace it. At 1.2 ms for an idle commit, that is 3.4 MB/s for a stream, and one leader's 44,000 commits per second would carry 180 MB/s for a whole volume. Ganesha writes at over 90% of the mount's rate.
+Its threads also belong to no process, so nothing would keep the failover lock until they have ended. Ganesha stays. I did not try listings or a failover with nfsd.
+
+| How the mount learns of the server | Verdict |
+|---|---|
+| An option that `rowan-failover` demands | Every exporter would need a change of its fstab, and a server that is started by hand would be unsafe. |
+| A switch that `rowan-failover` sets | The script would have to guess which server it runs. |
+| The process name of a caller with user id 0 | Chosen, as for `smbd`. It needs no set-up, and changes nothing for other callers. |
+
+A release mount lets the kernel cache attributes for good, so a GETATTR may never arrive. The server's STATFS, which precedes its export, ends that for inodes with xattrs.
+
+| For an inode with an ACL | Verdict |
+|---|---|
+| Refuse it | The server looks up every name of a listing, so one such file would fail its whole directory. |
+| Show only the owner's bits | Most ACLs only add a user, and everybody else would lose access. |
+| Show the bits that the ACL gives to every member of each class | Chosen. |

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -18,7 +19,7 @@ from harness.failover import FAILOVER_SCRIPT, FailoverService, configure_ganesha
 from harness.guest import start_guest
 from harness.network import Network
 from harness.samba import configure_server
-from mount_support import requires_root, wait_for_causes
+from mount_support import requires_root, run, wait_for_causes
 
 pytestmark = requires_root
 
@@ -212,6 +213,59 @@ def test_lost_lock_stops_the_server_of_a_volume_that_requires_transactions(creat
         wait_until(lambda: not service.has_address(), "the server stops")
     finally:
         service.destroy()
+
+
+@contextlib.contextmanager
+def run_service(cluster, network, mount, *command):
+    service = FailoverService(network.hosts[0], SHOTS_ADDRESS, [mount.path], command, cluster.root)
+    try:
+        wait_until(lambda: (cluster.root / "server-pid").exists(), "the server runs")
+        yield service
+    finally:
+        service.destroy()
+
+
+@pytest.mark.parametrize("is_added_later", [False, True], ids=["from-start", "by-takeover"])
+def test_exported_mount_buffers_no_write(create_cluster, fuse, network, is_added_later):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    mount, other = cluster.mount("shots", *["--write-back"] * (not is_added_later)), cluster.mount("shots")
+    with run_service(cluster, network, mount, "sleep", "infinity"), contextlib.ExitStack() as stack:
+        if is_added_later:
+            mount.arguments.insert(1, "--write-back")
+            mount.start()
+        stack.enter_context(contextlib.suppress(OSError))
+        file = stack.enter_context(open(mount.path / "scene", "wb", buffering=0))
+        file.write(b"answered")
+        with pause_mount(mount):
+            assert (other.path / "scene").read_bytes() == b"answered"
+
+
+def test_probe_commits_no_change_that_a_revert_would_delay(create_cluster, fuse, network):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    mount = cluster.mount("shots")
+    with run_service(cluster, network, mount, "sleep", "infinity") as service:
+        path = mount.path / f".rowan-failover-{SHOTS_ADDRESS}"
+        change_time = path.stat().st_ctime_ns
+        time.sleep(5)
+        assert path.stat().st_ctime_ns == change_time and service.process.poll() is None
+
+
+def test_server_does_not_reach_the_directory_beneath_an_unmounted_volume(create_cluster, fuse, network):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    mount = cluster.mount("shots")
+    script = 'read line < "$1/trigger"; echo saved > "$0/scene"; touch "$1/written"; exec sleep infinity'
+    os.mkfifo(cluster.root / "trigger")
+    with run_service(cluster, network, mount, "sh", "-c", script, mount.path, cluster.root) as service:
+        os.killpg(service.process.pid, signal.SIGSTOP)
+        run("umount", "--lazy", mount.path)
+        (cluster.root / "trigger").write_text("\n")
+        wait_until((cluster.root / "written").exists, "the server has written")
+        assert os.listdir(mount.path) == []
+        os.killpg(service.process.pid, signal.SIGCONT)
+        assert service.process.wait() == 1
 
 
 def test_bad_arguments_are_refused(network, tmp_path):

@@ -116,16 +116,20 @@ def test_normal_exits_and_killed_processes_that_did_not_write_finish_a_file(asse
 
 
 @requires_root
-@pytest.mark.parametrize("mode", ["regular", "lazy", "write-back", "forced"])
+@pytest.mark.parametrize("mode", ["regular", "lazy", "write-back", "forced", pytest.param(
+    "detached", marks=pytest.mark.xfail(reason="spec-6: the mount cannot hold its superblock", strict=False))])
 def test_close_that_a_stopped_mount_has_not_read_at_its_unmount(assets_cluster, mode):
-    """A mapping delays the RELEASE beyond the FLUSH, so the unmount is certain to discard it."""
+    """A mapping delays the RELEASE beyond the FLUSH, until the mount is stopped."""
     mount = assets_cluster.mount("assets", *["--write-back"] * (mode == "write-back"))
     writer = start_python("""import ctypes, mmap, os, sys
-descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.chdir(sys.argv[1])
+if sys.argv[2] == 'detached':
+    assert os.system(f'umount --lazy {sys.argv[1]}') == 0
+descriptor = os.open('wood.tx', os.O_RDWR | os.O_CREAT)
 os.write(descriptor, b'whole')
 libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
 assert libc.mmap(None, 5, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, 0) != 2**64 - 1
-os.close(descriptor); print(flush=True); input()""", mount.path / "wood.tx")
+os.close(descriptor); print(flush=True); input()""", mount.path, mode)
     assert writer.stdout.readline()
     unmount = ["umount", "--no-canonicalize", "--internal-only", mount.path]
     pid = mount.get_pid()
@@ -133,8 +137,7 @@ os.close(descriptor); print(flush=True); input()""", mount.path / "wood.tx")
     try:
         if mode in ("lazy", "forced"):
             run(*unmount, "--lazy", *["--force"] * (mode == "forced"))
-        if mode != "forced":
-            writer.communicate("\n", 60)
+        writer.communicate("\n", 60)
         # That of a block mount waits for the server.
         unmounter = subprocess.Popen(unmount if mode in ("regular", "write-back") else ["true"])
         wait_until(lambda: str(mount.path) not in Path("/proc/self/mounts").read_text(), "the mount is detached")
@@ -142,9 +145,8 @@ os.close(descriptor); print(flush=True); input()""", mount.path / "wood.tx")
         os.kill(pid, signal.SIGCONT)
     assert unmounter.wait(60) == 0
     wait_until(lambda: assets_cluster.run_json("volume", "show", "assets")["session_count"] == 0, "the mount has ended")
-    wait_for_causes(assets_cluster, {"/wood.tx": "session-ended"} if mode == "forced" else {})
-    if mode == "forced":
-        writer.communicate("\n", 60)
+    causes = [entry["cause"] for entry in assets_cluster.run_json("volume", "unfinished", "assets")]
+    assert causes == ["session-ended"] * (mode == "forced")
 
 
 @requires_root

@@ -17,13 +17,12 @@ def test_old_volume_is_counted_and_old_host_obeys_a_quota(create_old_cluster):
     os.link(root / "shot/frame", root / "removed/link")
     (root / "removed/link").unlink()
     (root / "removed").rmdir()
-    for phase in iterate_upgrade_phases(cluster):
-        if phase != "confirmed":
-            assert "feature version 5" in cluster.run("tree", "usage", "shots:", check=False).stderr
+    for _ in iterate_upgrade_phases(cluster):
+        assert cluster.run_json("tree", "usage", "shots:")["bytes"] == MIB
 
     assert cluster.run_json("tree", "quota", "shots:shot", "3M")["used_bytes"] == MIB
     assert write_until_error(root / "shot/large") == 2 * MIB
-    with expect_errno(errno.EPERM):
+    with expect_errno(errno.EXDEV):
         os.rename(root / "shot/frame", root / "frame")
     usage = cluster.run_json("tree", "usage", "shots:")
     assert (usage["bytes"], usage["files"], usage["directories"]) == (3 * MIB, 2, 1)

@@ -166,9 +166,8 @@ def test_old_host_sees_a_transaction_at_its_commit_and_cannot_bypass_it(old_clus
     old_mount = cluster.mount("assets").path
     (old_mount / "wood").mkdir()
     (old_mount / "wood/tile").write_text("old")
-    for phase in iterate_upgrade_phases(cluster):
-        result = cluster.run("volume", "set", "assets", "--transactions", "required", check=False)
-        assert result.returncode == 0 if phase == "confirmed" else "rowan cluster upgrade" in result.stderr
+    cluster.run("volume", "set", "assets", "--transactions", "required")
+    list(iterate_upgrade_phases(cluster))
     view = Path(cluster.run("transaction", "begin", cluster.mount("assets").path / "wood").stdout.strip())
     (view / "tile").write_text("new")
     (view / "added").write_text("new")

@@ -10,7 +10,7 @@ import pytest
 
 from format_archives import FRAME, start_archived_cluster
 from harness import run_rowan, wait_until
-from upgrade_support import NEW_FEATURE_VERSION, NEW_RELEASE, OLD_FEATURE_VERSION, can_map_files, restart_node, run_task
+from upgrade_support import NEW_FEATURE_VERSION, NEW_RELEASE, OLD_FEATURE_VERSION, restart_node, run_task
 from workload import Workload, count_log_lines, create_volumes, generate_data, start_clients, wait_until_consistent
 
 QUOTA_BYTES = 32 << 20
@@ -50,7 +50,6 @@ class Farm:
     def __init__(self, cluster, old_release):
         self.cluster = cluster
         self.release_count = 0
-        self.is_confirmed = False
         self.release_mounts = []
         self.write_back_mounts = {"buffered": [], "limited": []}
         cluster.run("access", "issue", "render", cluster.root / "render")
@@ -76,15 +75,10 @@ class Farm:
 
     def run_task(self, index):
         for mounts in (self.mounts, *self.write_back_mounts.values()):
-            run_task(mounts[index % 2], mounts[1 - index % 2], f"task-{index}", index % 2 == 0 or self.is_confirmed)
+            run_task(mounts[index % 2], mounts[1 - index % 2], f"task-{index}")
         number = self.release_count
         texture = (self.release_mounts[index % 2] / "current/assets/texture").read_bytes()
         assert texture in (generate_data(later, 200_000) for later in range(number, self.release_count + 2))
-
-    def wait_until_hosts_are_informed(self):
-        for _, new_mount in (self.mounts, *self.write_back_mounts.values()):
-            wait_until(lambda: can_map_files(new_mount), "the new host has learned of the confirmation")
-        self.is_confirmed = True
 
     def restart_nodes(self, names, release):
         for name in names:
@@ -105,12 +99,6 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
         farm.restart_nodes(sorted(names, key=lambda name: name[::-1]), NEW_RELEASE)
         assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": OLD_FEATURE_VERSION,
                                                           "feature_version": NEW_FEATURE_VERSION}
-        # Both releases have applied the same entries to the replicas that each shard now compares.
-        shard_count = len(cluster.run_json("status")["groups"]) - 1
-        wait_until(lambda: count_log_lines(cluster, "the replicas are equal at feature version 5") >= shard_count,
-                   "every shard has compared its replicas")
-        assert count_log_lines(cluster, "rebuilding the replicas") == 0
-        farm.wait_until_hosts_are_informed()
         cluster.run("volume", "quota", "limited", "--user", os.getuid(), QUOTA_BYTES // 2)
         farm.restart_nodes(["gateway-0", "gateway-1", "site-0", "meta-0"], NEW_RELEASE)
     # The old hosts come back as new ones, with their state directories.
@@ -118,6 +106,7 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
         client.command_prefix = NEW_RELEASE
     farm.workload.verify()
     wait_until_consistent(cluster)
+    assert count_log_lines(cluster, "rebuilding the replicas") == 0
 
 
 def test_upgrade_needs_every_node_and_is_final(old_cluster, old_release):
@@ -146,18 +135,14 @@ def test_upgrade_needs_every_node_and_is_final(old_cluster, old_release):
     assert "needs a newer rowan" in result.stderr
 
 
-def test_cluster_whose_previous_upgrade_is_unconfirmed_says_so_and_goes_on(create_cluster, old_release):
-    with start_archived_cluster(create_cluster, "format-3", old_release) as cluster:
+def test_cluster_whose_previous_upgrade_is_unconfirmed_goes_on(create_cluster, old_release):
+    with start_archived_cluster(create_cluster, "format-4", old_release) as cluster:
         namespace = cluster.command_prefix
         try:
-            restart_node(cluster, "store-0", namespace, is_healthy=False)
-            wait_until(lambda: "needs feature version 4, but the cluster has 3; run `rowan cluster upgrade`"
-                       in cluster.run("status").stdout, "the status names the next step")
-            assert "this command needs feature version 4" in cluster.run("gc", check=False).stderr
-            assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 3, "feature_version": 4}
             for name in cluster.list_nodes():
                 restart_node(cluster, name, namespace)
-            assert cluster.run_json("cluster", "upgrade")["feature_version"] == NEW_FEATURE_VERSION
+            assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 4,
+                                                              "feature_version": NEW_FEATURE_VERSION}
             assert (cluster.mount("frames").path / "coded").read_bytes() == FRAME
         finally:
             cluster.kill_nodes(*filter(cluster.find_pid, cluster.list_nodes()))

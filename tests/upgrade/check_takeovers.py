@@ -1,16 +1,16 @@
-"""This build takes over the running mounts of the previous release, or says to unmount them."""
+"""This build takes over the running mounts of the previous release."""
 
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 from pathlib import Path
 
 import pytest
 
 from harness import ROWAN_BINARY, wait_until
-from harness.processes import CommandError
-from mount_support import expect_errno, requires_root, run
+from mount_support import expect_errno, requires_root
 from takeover_support import check_unlock_of_inherited_lost_ranges
 from upgrade_support import NEW_RELEASE, SMALL_CLUSTER, iterate_upgrade_phases, run_task
 from workload import generate_data
@@ -18,7 +18,6 @@ from workload import generate_data
 pytestmark = requires_root
 
 CONTENT = generate_data("takeover", 300_000)
-KERNEL_VERSION = tuple(int(part) for part in os.uname().release.split(".")[:2])
 
 
 @pytest.fixture
@@ -32,27 +31,10 @@ def old_cluster(create_old_cluster, tmp_path):
     return cluster
 
 
-@pytest.fixture
-def old_kernel(tmp_path):
-    """A command prefix with a mock of Linux 4.18, on which the previous release allows no shared mappings."""
-    run("gcc", "-shared", "-fPIC", f'-DBLOCKED_READS_PATH="{tmp_path}/blocked_reads"', "-o", tmp_path / "mock.so",
-        Path(__file__).parents[1] / "integration/mock_linux_4_18.c")
-    return ["env", f"LD_PRELOAD={tmp_path}/mock.so"]
-
-
-def take_over(client, command_prefix=NEW_RELEASE):
-    client.command_prefix = command_prefix
+def take_over(client):
+    client.command_prefix = NEW_RELEASE
     client.start()
     assert ROWAN_BINARY.samefile(f"/proc/{client.get_pid()}/exe")
-
-
-def wait_until_cache_is_verified(host):
-    wait_until((host.state_directory / "verified-cache.backup").exists, "the mount has asked its site")
-
-
-def remove_verification_mark(host):
-    for state_path in host.state_directory.glob("verified-cache*"):
-        state_path.unlink()
 
 
 def test_read_only_mounts_are_taken_over_while_in_use(old_cluster, old_release):
@@ -62,7 +44,6 @@ def test_read_only_mounts_are_taken_over_while_in_use(old_cluster, old_release):
         live, snapshot = cluster.mount("assets", "--read-only"), cluster.mount("assets@approved")
         release = cluster.mount_release("assets")
         cluster.command_prefix = NEW_RELEASE
-        wait_until_cache_is_verified(release)
         with contextlib.ExitStack() as stack:
             readers = [stack.enter_context((directory / "texture").open("rb", buffering=0))
                        for directory in (live.path, snapshot.path, release.path / "current/assets")]
@@ -72,12 +53,11 @@ def test_read_only_mounts_are_taken_over_while_in_use(old_cluster, old_release):
 
 
 @pytest.mark.parametrize("options", [(), ("--write-back",), ("--kernel-cache",)], ids=str)
-def test_writable_mount_without_shared_mappings_is_taken_over_while_in_use(old_cluster, old_release, old_kernel,
-                                                                           options):
+def test_writable_mount_is_taken_over_while_in_use(old_cluster, old_release, options):
     cluster = old_cluster
     observer = cluster.mount("assets").path
     for phase in iterate_upgrade_phases(cluster):
-        cluster.command_prefix = [*old_kernel, *old_release]
+        cluster.command_prefix = old_release
         live = cluster.mount("assets", *options)
         cluster.command_prefix = NEW_RELEASE
         with ((live.path / phase).open("w+b", buffering=0) as file,
@@ -86,61 +66,58 @@ def test_writable_mount_without_shared_mappings_is_taken_over_while_in_use(old_c
             file.write(CONTENT)
             unlinked.write(CONTENT)
             (live.path / "unlinked").unlink()
-            take_over(live, old_kernel)
+            take_over(live)
             file.write(b"appended")
             assert os.pread(unlinked.fileno(), len(CONTENT), 0) == CONTENT
             with (observer / phase).open("rb") as observed:
                 assert observed.read() == CONTENT + b"appended"
                 with expect_errno(errno.EAGAIN):
                     fcntl.flock(observed, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        run_task(live.path, observer, f"task-{phase}", uses_mapping=phase == "confirmed")
+        run_task(live.path, observer, f"task-{phase}")
         wait_until(lambda: cluster.run_json("volume", "unfinished", "assets") == [], "the files are finished")
 
 
-def test_unlock_of_the_last_lost_range_ends_errors_after_a_takeover(create_cluster, old_release, old_kernel):
+def test_unlock_of_the_last_lost_range_ends_errors_after_a_takeover(create_cluster, old_release):
     cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
     cluster.run("volume", "create", "shots")
     other = cluster.mount("shots")
-    cluster.command_prefix = [*old_kernel, *old_release]
+    cluster.command_prefix = old_release
     live = cluster.mount("shots")
     cluster.command_prefix = NEW_RELEASE
-    check_unlock_of_inherited_lost_ranges(live, other, lambda client: take_over(client, old_kernel))
+    check_unlock_of_inherited_lost_ranges(live, other, take_over)
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="the previous release allows shared mappings from Linux 6.6 on")
-@pytest.mark.parametrize("options", [(), ("--write-back",)], ids=str)
-def test_writable_mount_with_shared_mappings_serves_on_after_the_refusal(old_cluster, options):
-    observer, live = old_cluster.mount("assets").path, old_cluster.mount("assets", *options)
-    with (live.path / "frame").open("wb", buffering=0) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+def test_mapped_file_keeps_its_stores_and_its_cache_lock(old_cluster):
+    live, other = old_cluster.mount("assets"), old_cluster.mount("assets").path
+    (live.path / "index-shm").write_bytes(bytes(4096))
+    with (live.path / "index-shm").open("r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:3] = b"old"
+        take_over(live)
+        mapping[3:6] = b"new"
+        with expect_errno(errno.EBUSY):
+            (other / "index-shm").open("r+b")
+    assert (other / "index-shm").read_bytes()[:6] == b"oldnew"
+
+
+def test_transaction_of_the_previous_release_commits_after_a_takeover(old_cluster):
+    live = old_cluster.mount("assets")
+    (live.path / "chair").mkdir()
+    view = Path(old_cluster.run("transaction", "begin", live.path / "chair").stdout.strip())
+    with (view / "texture").open("wb", buffering=0) as file:
+        list(iterate_upgrade_phases(old_cluster))
+        take_over(live)
         file.write(CONTENT)
-        with pytest.raises(CommandError, match="shared mappings.*unmount it first"):
-            take_over(live)
-        file.write(b"appended")
-        with (observer / "frame").open("rb") as observed, expect_errno(errno.EAGAIN):
-            fcntl.flock(observed, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    live.stop()
-    take_over(live)
-    assert (live.path / "frame").read_bytes() == CONTENT + b"appended"
-    run_task(live.path, observer, "task", uses_mapping=False)
+    assert os.listdir(live.path / "chair") == []
+    old_cluster.run("transaction", "commit", view)
+    assert (live.path / "chair/texture").read_bytes() == CONTENT
 
 
-@pytest.mark.parametrize("is_verified", [True, False])
-def test_disk_cache_is_kept_only_if_it_is_from_verified_maps(old_cluster, is_verified):
+def test_disk_cache_is_kept(old_cluster):
     host = old_cluster.mount_release("assets", "--no-prefetch")
     path = host.path / "current/assets/texture"
     assert path.read_bytes() == CONTENT
     cache_paths = wait_until(lambda: list(host.state_directory.glob("cache/*/data")), "the disk cache has the file")
-    wait_until_cache_is_verified(host)
-    if not is_verified:
-        remove_verification_mark(host)
-        with pytest.raises(CommandError, match="has not verified its caches; unmount it first"):
-            take_over(host)
-        assert path.read_bytes() == CONTENT
     host.stop()
-    if not is_verified:
-        # The earlier version may have discarded its cache meanwhile, after which it writes the mark again.
-        remove_verification_mark(host)
     take_over(host)
-    assert all(cache_path.exists() == is_verified for cache_path in cache_paths)
+    assert all(cache_path.exists() for cache_path in cache_paths)
     assert path.read_bytes() == CONTENT

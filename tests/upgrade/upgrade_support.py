@@ -1,6 +1,5 @@
 """Shared by the tests that run two releases."""
 
-import errno
 import fcntl
 import mmap
 import os
@@ -12,12 +11,11 @@ OLD_FEATURE_VERSION, NEW_FEATURE_VERSION = 5, 6
 SMALL_CLUSTER = ("--stores", 3, "--gateways", 1, "--sites", 1)
 
 
-def restart_node(cluster, name, release, is_healthy=True):
+def restart_node(cluster, name, release):
     cluster.stop_node(name)
     cluster.node_command_prefixes[name] = release
     cluster.start_node(name)
-    if is_healthy:
-        cluster.wait_until_healthy(TIMEOUT)
+    cluster.wait_until_healthy(TIMEOUT)
 
 
 def iterate_upgrade_phases(cluster):
@@ -39,19 +37,7 @@ def mount_with_each_release(cluster, old_release, volume, *options):
     return mounts
 
 
-def can_map_files(mount):
-    """Whether a mappable file allows MAP_SHARED. For this build that begins with the confirmation."""
-    with (mount / "probe-shm").open("w+b", buffering=0) as file:
-        file.truncate(4096)
-        try:
-            mmap.mmap(file.fileno(), 4096).close()
-        except OSError as error:
-            assert error.errno == errno.ENODEV
-            return False
-        return True
-
-
-def run_task(writer, reader, name, uses_mapping=True):
+def run_task(writer, reader, name):
     """Uses every kind of mutation through one mount, and checks the result through another."""
     content = generate_data(name, 300_000)
     (writer / name).mkdir()
@@ -60,12 +46,9 @@ def run_task(writer, reader, name, uses_mapping=True):
         fcntl.flock(file, fcntl.LOCK_EX)
         file.write(content + b"excess")
         file.truncate(len(content))
-        if uses_mapping:
-            with mmap.mmap(file.fileno(), 4096) as mapping:
-                mapping[:6] = b"header"
-                mapping.flush()
-        else:
-            os.pwrite(file.fileno(), b"header", 0)
+        with mmap.mmap(file.fileno(), 4096) as mapping:
+            mapping[:6] = b"header"
+            mapping.flush()
     os.setxattr(writer / name / "partial-shm", "user.task", name.encode())
     (writer / name / "partial-shm").rename(writer / name / "frame")
     (writer / name / "link").symlink_to("frame")

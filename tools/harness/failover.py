@@ -13,6 +13,10 @@ from harness.network import Namespace
 DEPLOY_DIRECTORY = Path(__file__).resolve().parents[2] / "deploy"
 FAILOVER_SCRIPT = DEPLOY_DIRECTORY / "rowan-failover"
 UNIT_PATH = DEPLOY_DIRECTORY / "systemd/rowan-failover@.service"
+# Where mounts do not propagate, the server's namespace would keep those of other tests alive.
+SERVER_SCRIPT = """findmnt --raw --noheadings --types fuse.rowan,fuseblk.rowan --output TARGET | grep -vF "$1/" |
+  xargs -r umount --lazy --no-canonicalize 2>/dev/null
+shift; echo $$ > "$0"; exec "$@\""""
 
 
 def configure_ganesha(directory: Path, address: str, name: str, path: Path) -> list[str]:
@@ -42,7 +46,7 @@ class FailoverService:
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
                 [*host.command_prefix, FAILOVER_SCRIPT, f"{address}/24", "eth0", *directories, "--",
-                 "sh", "-c", 'echo $$ > "$0"; exec "$@"', self._pid_path, *command],
+                 "sh", "-c", SERVER_SCRIPT, self._pid_path, directories[0].parent, *command],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, start_new_session=True)
 
     def _run_in_host(self, *command: str) -> str:

@@ -1,4 +1,4 @@
-"""A minimal NFS 4.1 client (RFC 8881) for benchmarks, with no cache and one request in flight."""
+"""A minimal NFS 4.1 client (RFC 8881) for benchmarks and tests, with no cache and one request in flight."""
 
 import itertools
 import os
@@ -6,6 +6,7 @@ import socket
 import struct
 
 CLOSE, GETFH, LOOKUP, OPEN, PUTFH, PUTROOTFH, READ, WRITE = 4, 10, 15, 18, 22, 24, 25, 38
+COMMIT, READDIR, READLINK = 5, 26, 27
 EXCHANGE_ID, CREATE_SESSION, SEQUENCE, RECLAIM_COMPLETE = 42, 43, 53, 58
 LAST_FRAGMENT = 1 << 31
 MAX_MESSAGE_BYTES = 2 << 20
@@ -25,8 +26,13 @@ def unpack_bytes(data: memoryview) -> memoryview:
     return data[4:4 + int.from_bytes(data[:4], "big")]
 
 
+class NfsError(OSError):
+    """`errno` is the NFS status."""
+
+
 class NfsSession:
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, user_id: int = 0, group_id: int = 0) -> None:
+        self._user_id, self._group_id = user_id, group_id
         self._socket = socket.create_connection((address, 2049))
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Allocating a buffer for each message would cost more than the server's work.
@@ -42,7 +48,7 @@ class NfsSession:
 
     def _send_compound(self, *operations: bytes, payload: bytes = b"") -> memoryview:
         """Returns the results of `operations`, which are valid until the next call. `payload` ends the last one."""
-        credentials = pack_words(1) + pack_bytes(pack_words(0, 0, 0, 0, 0)) + pack_words(0, 0)
+        credentials = pack_words(1) + pack_bytes(pack_words(0, 0, self._user_id, self._group_id, 0)) + pack_words(0, 0)
         message = b"".join([pack_words(next(self._call_ids), 0, 2, 100003, 4, 1), credentials,
                             pack_words(0, 1, len(operations)), *operations])
         parts = [message, payload, bytes(-len(payload) % 4)]
@@ -53,7 +59,8 @@ class NfsSession:
             header = struct.unpack(">I", self._socket.recv(4, socket.MSG_WAITALL))[0]
             size += self._socket.recv_into(self._buffer[size:], header & ~LAST_FRAGMENT, socket.MSG_WAITALL)
         if any(self._buffer[8:28]):
-            raise OSError(f"the server refused a request: {self._buffer[:min(size, 128)].hex(' ', 4)}")
+            raise NfsError(int.from_bytes(self._buffer[24:28], "big"),
+                           f"the server refused a request: {self._buffer[:min(size, 128)].hex(' ', 4)}")
         return self._buffer[36:size]
 
     def _call(self, *operations: bytes, payload: bytes = b"") -> memoryview:
@@ -88,6 +95,25 @@ class NfsSession:
     def read_range(self, file: tuple[bytes, bytes], offset: int, size: int) -> bytes:
         reply = self._call_on_file(file[0], pack_words(READ) + file[1] + struct.pack(">QI", offset, size))
         return bytes(unpack_bytes(reply[4:]))
+
+    def commit_file(self, file: tuple[bytes, bytes]) -> None:
+        self._call_on_file(file[0], pack_words(COMMIT, 0, 0, 0))
+
+    def read_link(self, handle: bytes) -> bytes:
+        return bytes(unpack_bytes(self._call_on_file(handle, pack_words(READLINK))))
+
+    def list_directory(self, handle: bytes) -> list[str]:
+        """The names must fit into one reply."""
+        reply = self._call_on_file(handle, pack_words(READDIR, 0, 0, 0, 0, 1 << 20, 1 << 20, 1, 0))[8:]
+        names = []
+        while any(reply[:4]):
+            name = bytes(unpack_bytes(reply[12:]))
+            names.append(name.decode())
+            # A bitmap and an empty list of attributes follow.
+            reply = reply[12 + len(pack_bytes(name)):]
+            reply = reply[8 + 4 * int.from_bytes(reply[:4], "big"):]
+        assert any(reply[4:8])
+        return names
 
     def close_file(self, file: tuple[bytes, bytes]) -> None:
         self._call_on_file(file[0], pack_words(CLOSE, 0) + file[1])

@@ -52,6 +52,8 @@ enum class RecordKind : uint32_t {
   kCachedFile,
   kTransactionView,
   kNameTimeout,
+  kNfsExport,
+  kFailoverExport,
 };
 
 class RetainedRecord;

@@ -9,7 +9,7 @@
 #include <fstream>
 
 #include "fuse/device/private_descriptors.h"
-#include "runtime/worker_call.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
@@ -76,12 +76,6 @@ Task<Status> DeviceConnection::Serve(MountedFileSystem& file_system, std::functi
   StartReceiving();
   if (IsBlockMount(supervisor_.mount().device_number)) threads_->StartUnmountMonitor();
   const Status status = co_await ended_.Get();
-  // At once, because the writers of a forcibly unmounted file system soon fail and close their files.
-  if (!IsConnected(supervisor_.mount())) {
-    has_released_all_handles_ =
-        co_await CallOnWorker(runtime_, kShutdownTimeout,
-                              [number = supervisor_.mount().device_number] { return IsFileSystemDestroyed(number); });
-  }
   tasks.Cancel();
   threads_->Stop();
   co_await JoinWithTimeout(runtime_, handlers(), is_handing_over_ ? kHandoverDrainTimeout : kShutdownTimeout);
@@ -155,6 +149,11 @@ void DeviceConnection::InvalidateAttributes(uint64_t node) {
 
 bool DeviceConnection::IsNodeCached(uint64_t node) {
   return fuse_lowlevel_notify_inval_inode(library().get(), node, /*off=*/-1, 0) != -ENOENT;
+}
+
+// Its threads have names of their own.
+bool DeviceConnection::IsNfsServerThread(pid_t thread_id) {
+  return thread_id != 0 && ReadProcessFile(inspector_.FindProcess(thread_id), "comm") == "ganesha.nfsd\n";
 }
 
 Task<> DeviceConnection::InvalidateEntry(uint64_t directory, std::string name) {

@@ -4,6 +4,7 @@
 #include "fuse/caller/proc_inspector.h"
 #include "fuse/device/device_threads.h"
 #include "fuse/device/fuse_connection.h"
+#include "fuse/device/superblock_holder.h"
 #include "fuse/supervisor/supervisor_link.h"
 
 namespace rowan {
@@ -28,7 +29,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   CallerInspector& inspector() override { return inspector_; }
   bool is_resuming() const override { return supervisor_.is_resuming(); }
   bool fails_inherited_requests() const override { return supervisor_.fails_inherited_requests(); }
-  bool has_released_all_handles() const override { return has_released_all_handles_; }
+  Task<std::shared_ptr<void>> HoldSuperblock() override { return superblock_holder_.Hold(supervisor_.mount()); }
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
@@ -45,6 +46,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   static constexpr size_t kMaxWorkerReplyCount = 8;
 
   bool IsNodeCached(uint64_t node) override;
+  bool IsNfsServerThread(pid_t thread_id) override;
   Status Mount();
   void Unmount();
   Task<> EndAtTerminationSignal();
@@ -75,7 +77,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Future<Empty> is_attached_;  // The inherited open files may cause a notification earlier.
   Future<Status> ended_;
   bool is_handing_over_ = false;
-  bool has_released_all_handles_ = false;
+  SuperblockHolder superblock_holder_{runtime_, options().mount_point};
   std::unique_ptr<RequestSlots> slots_;
   std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
   size_t refresh_count_ = 0;                // Of the threads of this process that may be sending requests.

@@ -1,5 +1,8 @@
 #include "fuse/device/file_system.h"
 
+#include "fuse/device/nfs_export.h"
+#include "rpc/schema/permission_rules.h"
+
 namespace rowan {
 
 Task<Status> FileSystem::Open(fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info file) {
@@ -48,6 +51,13 @@ Task<Status> FileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::stri
   if (!MayHaveXattrs(node)) co_return MakeError(ErrorCode::kNoAttribute);
   ROWAN_CO_ASSIGN_OR_RETURN(const std::string value, co_await QueryXattr(node, std::move(name)));
   co_return ReplyXattr(request, value, capacity);
+}
+
+Task<Result<uint32_t>> FileSystem::FindModeForNfsServer(fuse_ino_t node, uint32_t mode) {
+  const Result<std::string> acl = co_await QueryXattr(node, std::string(kAccessAclName));
+  if (acl.code() == ErrorCode::kNoAttribute) co_return mode;
+  ROWAN_CO_RETURN_IF_ERROR(acl);
+  co_return RestrictModeByAcl(mode, *acl);
 }
 
 Task<Status> FileSystem::ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity) {

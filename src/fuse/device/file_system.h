@@ -68,6 +68,8 @@ class FileSystem {
   virtual Task<Result<std::vector<std::string>>> QueryXattrNames(fuse_ino_t node) {
     return QueryInode(node, ListXattrsQuery{});
   }
+  // The mode that the NFS server may see in place of `mode`: see RestrictModeByAcl.
+  Task<Result<uint32_t>> FindModeForNfsServer(fuse_ino_t node, uint32_t mode);
   // Of any length. It is short only at the end of the file.
   Task<Result<BufferList>> ReadFully(fuse_ino_t node, ByteRange whole_range);
 

@@ -146,6 +146,12 @@ void FuseConnection::Dispatch(std::span<char> message, bool is_interrupted) {
   removed_directories_.RecordRequest(message);
   std::string translation;
   if (header.opcode == FUSE_INIT) kernel_features_ = KernelFeatures(bytes);
+  if (header.opcode == FUSE_STATFS && header.uid == 0 && !is_exported_by_nfs_ &&
+      IsNfsServerThread(static_cast<pid_t>(header.pid))) {
+    is_exported_by_nfs_ = true;
+    if (on_nfs_export_) on_nfs_export_();
+    nfs_export_record_.Store(true);
+  }
   if (header.opcode == FUSE_SETXATTR) message = translation = TranslateSetXattr(bytes);
   // libfuse clears FATTR_FH in the message that it decodes, and a successor must find the original.
   if (header.opcode == FUSE_SETATTR) message = translation = bytes;

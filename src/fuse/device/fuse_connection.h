@@ -85,6 +85,14 @@ class FuseConnection : public Kernel {
   // False only if the kernel is certain to have no inode of `node`.
   virtual bool IsNodeCached(uint64_t /*node*/) { return true; }
 
+  // Whether the caller is NFS-Ganesha, acting as root. See nfs_export.h.
+  bool IsFromNfsServer(fuse_req_t request) {
+    return fuse_req_ctx(request)->uid == 0 && IsNfsServerThread(fuse_req_ctx(request)->pid);
+  }
+  // From that server's first STATFS, which precedes its export, until the unmount.
+  bool is_exported_by_nfs() const { return is_exported_by_nfs_; }
+  void SetNfsExportHandler(std::function<void()> handler) { on_nfs_export_ = std::move(handler); }
+
   MountedFileSystem& file_system() const { return *file_system_; }
   const FuseOptions& options() const { return options_; }
   const KernelFeatures& kernel_features() const final { return kernel_features_; }
@@ -93,8 +101,8 @@ class FuseConnection : public Kernel {
   // As in SupervisorLink.
   virtual bool is_resuming() const = 0;
   virtual bool fails_inherited_requests() const = 0;
-  // Whether the kernel has destroyed the file system together with its connection, which proves that no handle is left.
-  virtual bool has_released_all_handles() const { return false; }
+  // As SuperblockHolder::Hold.
+  virtual Task<std::shared_ptr<void>> HoldSuperblock() { co_return nullptr; }
   RetainedMemory& retained_memory() const { return memory_; }
   DirectoryOffsets& directory_offsets() { return directory_offsets_; }
 
@@ -117,6 +125,8 @@ class FuseConnection : public Kernel {
   // If `data` is not empty, it owns all `parts` but the first. With `is_immediate`, the kernel has the reply
   // afterwards.
   virtual void SendReply(const Request& request, std::span<const iovec> parts, BufferList data, bool is_immediate) = 0;
+
+  virtual bool IsNfsServerThread(pid_t /*thread_id*/) { return false; }
 
   // The generation that the kernel has for `node`, which a file handle must repeat.
   uint32_t GetNodeGeneration(uint64_t node) const {
@@ -143,6 +153,9 @@ class FuseConnection : public Kernel {
   FuseOptions options_;
   DirectoryOffsets directory_offsets_{&memory_};
   RemovedDirectories removed_directories_{memory_, [this](uint64_t node) { return IsNodeCached(node); }};
+  RetainedRecord nfs_export_record_{&memory_, RecordKind::kNfsExport};
+  bool is_exported_by_nfs_ = nfs_export_record_.Inherit<bool>().value_or(false);
+  std::function<void()> on_nfs_export_;
   MountedFileSystem* file_system_ = nullptr;
   KernelFeatures kernel_features_;
   std::shared_ptr<fuse_session> library_;

@@ -48,6 +48,7 @@ class DirectoryReply {
   void AddSortedEntry(const std::string& name, fuse_ino_t node, mode_t mode, uint64_t cookie);
   Status Send();
 
+  pid_t GetThreadId() const { return fuse_req_ctx(request_)->pid; }
   bool has_attributes() const { return has_attributes_; }
   bool is_first() const { return offset_ == 0; }
   bool is_full() const { return is_full_; }

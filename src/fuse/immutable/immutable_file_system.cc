@@ -35,6 +35,15 @@ constexpr auto kCallback = [](fuse_req_t request, auto... arguments) {
 
 }  // namespace
 
+ImmutableFileSystem::ImmutableFileSystem(FuseConnection& connection, NodeIdTable node_ids)
+    : FileSystem(connection), node_ids_(std::move(node_ids)) {
+  connection.SetNfsExportHandler([this, &connection] {
+    for (const auto& [id, node] : nodes_) {
+      if (MayHaveModeForNfsServer(node.attributes)) connection.InvalidateAttributes(id);
+    }
+  });
+}
+
 template <auto kHandler, typename... Arguments>
 Task<Status> ImmutableFileSystem::RunOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments) {
   while (true) {
@@ -193,9 +202,17 @@ uint64_t ImmutableFileSystem::GetInodeNumber(fuse_ino_t id, const NodeKey& key) 
   return handle_seed_ != 0 && id != FUSE_ROOT_ID ? GetInodeNumber(key) : id;
 }
 
+bool ImmutableFileSystem::MayHaveModeForNfsServer(const Attributes& attributes) const {
+  return attributes.has_xattrs && connection().is_exported_by_nfs();
+}
+
+double ImmutableFileSystem::SelectAttributeTimeout(const Attributes& attributes) const {
+  return MayHaveModeForNfsServer(attributes) ? 0 : GetAttributeTimeout(attributes);
+}
+
 fuse_entry_param ImmutableFileSystem::MakeNodeEntry(const NodeKey& key, const Attributes& attributes,
                                                     fuse_ino_t id) const {
-  fuse_entry_param entry = MakeEntry(attributes, id, GetAttributeTimeout(attributes));
+  fuse_entry_param entry = MakeEntry(attributes, id, SelectAttributeTimeout(attributes));
   entry.attr.st_ino = GetInodeNumber(id, key);
   entry.generation = ComputeGeneration(key, attributes);
   entry.entry_timeout = GetEntryTimeout(key);
@@ -298,8 +315,13 @@ Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t director
 Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info) {
   const Node* node = FindNode(id);
   if (node == nullptr) co_return MakeError(ErrorCode::kStale);
-  co_return ReplyAttributes(request, node->attributes, GetInodeNumber(id, node->key),
-                            GetAttributeTimeout(node->attributes));
+  Attributes attributes = node->attributes;
+  const uint64_t inode_number = GetInodeNumber(id, node->key);
+  if (MayHaveModeForNfsServer(attributes) && connection().IsFromNfsServer(request)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes.mode, co_await FindModeForNfsServer(id, attributes.mode));
+    connection().InvalidateAttributes(id);  // The kernel then gives the reply to its caller, but does not keep it.
+  }
+  co_return ReplyAttributes(request, attributes, inode_number, SelectAttributeTimeout(attributes));
 }
 
 Task<Status> ImmutableFileSystem::ReadDirectory(fuse_ino_t id, DirectoryReply reply) {

@@ -24,8 +24,7 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   static constexpr unsigned kCapabilities = FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS |
                                             FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_EXPORT_SUPPORT;
 
-  explicit ImmutableFileSystem(FuseConnection& connection, NodeIdTable node_ids = NodeIdTable())
-      : FileSystem(connection), node_ids_(std::move(node_ids)) {}
+  explicit ImmutableFileSystem(FuseConnection& connection, NodeIdTable node_ids = NodeIdTable());
 
   // Makes file handles valid in every mount with the same `source`, and in no other. Otherwise a node id is the node's
   // st_ino. Call it before nodes are inherited: a predecessor's choice replaces this one.
@@ -111,6 +110,9 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   // For a file whose trees are gone. One that was opened by its handle keeps no directory in the kernel.
   Task<Status> AddAnotherTree(fuse_ino_t id);
   uint32_t ComputeGeneration(const NodeKey& key, const Attributes& attributes) const;
+  // The NFS server must ask for the mode of each inode that may have an ACL, so the kernel does not cache it.
+  bool MayHaveModeForNfsServer(const Attributes& attributes) const;
+  double SelectAttributeTimeout(const Attributes& attributes) const;
   fuse_entry_param MakeNodeEntry(const NodeKey& key, const Attributes& attributes, fuse_ino_t id) const;
   uint64_t GetInodeNumber(fuse_ino_t id, const NodeKey& key) const;
   static void AddTree(Node& node, const std::shared_ptr<ViewReader>& tree);

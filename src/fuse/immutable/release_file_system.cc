@@ -131,12 +131,14 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
   if (!number) {
     // The rest of a job that has lost its pin must not continue on another release.
     if (HasJobTag(thread_id, job_tag_, pins_.has_had_pins())) co_return MakeError(ErrorCode::kStale);
-    if (is_resolution_stalled_) co_return ReplyWithDeferredLink(request);
-    const Result<ReleaseNumber> current =
-        co_await RunWithTimeout(runtime(), kMaxLookupWaitTime, client_.ResolveCurrent());
+    Result<ReleaseNumber> current = MakeError(ErrorCode::kOutcomeUnknown);
+    if (!is_resolution_stalled_)
+      current = co_await RunWithTimeout(runtime(), kMaxLookupWaitTime, client_.ResolveCurrent());
     if (current.code() == ErrorCode::kOutcomeUnknown) {
       is_resolution_stalled_ = true;
-      co_return ReplyWithDeferredLink(request);
+      // The NFS server and its clients keep a link's target, and take its size for exact.
+      if (!connection().IsFromNfsServer(request)) co_return ReplyWithDeferredLink(request);
+      current = co_await ResolveDeferredLink();
     }
     ROWAN_CO_ASSIGN_OR_RETURN(number, current);
   }
@@ -155,6 +157,7 @@ Status ReleaseFileSystem::ReplyWithDeferredLink(fuse_req_t request) {
   const Attributes attributes = MakeLinkAttributes(ReleaseNumber(UINT64_MAX));
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kDeferredLink, index), attributes, nullptr);
   entry.entry_timeout = entry.attr_timeout = 0;
+  entry.generation = runtime().GetRandom();  // No file handle names two links, whose targets may differ.
   return ReplyEntry(request, entry);
 }
 

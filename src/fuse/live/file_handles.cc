@@ -12,7 +12,9 @@ Task<Status> LiveFileSystem::LookUpHandle(fuse_req_t request, InodeId inode, std
     // The volume's root is its own parent. A walk gets there only from outside the mounted directory.
     if (std::exchange(inode, parent.inode) == parent.inode) co_return MakeError(ErrorCode::kStale);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, co_await client_.reader().RunQuery(GetAttributesQuery{inode}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, nfs_listings_.ReplaceIfRemoved(
+                                                        fuse_req_ctx(request)->pid, inode,
+                                                        co_await client_.reader().RunQuery(GetAttributesQuery{inode})));
   if (found.link_count == 0) co_return MakeError(ErrorCode::kStale);
   co_await kernel_permissions_.PrepareReply(found, open_files_.contains(inode));
   co_return co_await ReplyWithFoundInode(request, found);

@@ -68,6 +68,7 @@ class LiveFileSystem::PendingHandle {
         (flags & O_NONBLOCK) != 0 && owner_.inspector().IsSambaServer(thread_id)) {
       file_->RecordSambaHandle(handle_, thread_id);
     }
+    if (IsWritable(flags)) co_await owner_.HoldSuperblock(handle_);
     ROWAN_CO_ASSIGN_OR_RETURN(const bool is_cached, co_await owner_.mappable_files_.PrepareOpen(
                                                         *file_, handle_, IsWritable(flags), attributes));
     auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
@@ -91,6 +92,12 @@ class LiveFileSystem::PendingHandle {
   uint64_t handle_;
   OpenFile* file_ = nullptr;
 };
+
+Task<> LiveFileSystem::HoldSuperblock(uint64_t handle) {
+  if (superblock_holds_.contains(handle)) co_return;
+  std::shared_ptr<void> hold = co_await connection().HoldSuperblock();
+  superblock_holds_[handle] = std::move(hold);
+}
 
 void LiveFileSystem::InheritOpenFiles() {
   for (RetainedRecord& record : client_.retained_memory()->TakeInheritedRecords(RecordKind::kOpenFile)) {
@@ -209,7 +216,9 @@ Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file
   Caller caller = GetCaller(request);
   ROWAN_CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
-      co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags, open_files_.contains(InodeId(node))));
+      nfs_listings_.ReplaceIfRemoved(
+          caller.thread_id(), InodeId(node),
+          co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags, open_files_.contains(InodeId(node)))));
   PendingHandle handle(*this, attributes.inode, file.flags);
   co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
 }
@@ -260,7 +269,7 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   if (open_file->IsWritable(file.fh)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
     ROWAN_CO_RETURN_IF_ERROR(open_file->CheckPageWrites(file.fh));
-    open_file->RecordFlush(file.fh);
+    co_await HoldSuperblock(file.fh);  // A predecessor may have opened it.
     co_await open_file->UnchargeIfNameless();
   }
   co_await open_file->AnnounceFlockClose(file.fh);
@@ -297,6 +306,7 @@ Task<Status> LiveFileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t node, fu
 }
 
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
+  superblock_holds_.erase(handle);
   pending_truncations_.Remove(handle);
   kernel_permissions_.RemoveHandle(inode, handle);
   watcher_.RemoveHandle(inode, handle);
@@ -426,13 +436,10 @@ Task<Status> LiveFileSystem::Shutdown() {
   handle_removals_.Cancel();
   close_retries_.Cancel();
   const Status flush_status = co_await FlushOpenFiles();
-  // A regular unmount discards the RELEASE requests that the mount has not read yet.
-  const auto finish = [](OpenFile& file, bool is_released) -> Task<> {
-    if (is_released) co_await file.RemoveFlushedHandles();
-    std::ignore = co_await file.Finish();
-  };
+  // A forced unmount ends the connection just as a regular one does, so only a RELEASE proves that a file was closed.
+  const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
   TaskGroup closes;
-  for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file, connection().has_released_all_handles()));
+  for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file));
   co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
   co_return flush_status;
 }

@@ -58,6 +58,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
                 options.uses_kernel_cache),
       privileges_(client) {
   InheritOpenFiles();
+  if (failover_record_.Inherit<bool>()) write_back_stops_.Spawn(client_.StopBuffering());
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
   client_.SetLossHandler([this](InodeId inode) {
     if (const auto file = FindOpenFile(inode.value())) file->FailHandles();
@@ -171,6 +172,9 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
     co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
                                                nodes_.GetNode(lookup.directory));
   }
+  if (!found.ok() && nfs_listings_.FindEntry(caller.thread_id(), lookup)) {
+    found = co_await FindListedEntry(caller.thread_id(), lookup);
+  }
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
@@ -242,11 +246,15 @@ Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, 
   file.fh = current_task_context;
   kernel_permissions_.AddHandle(inode, file.fh);
   watcher_.AddHandle(inode, file.fh, {}, attributes);
+  if (connection().is_exported_by_nfs() && connection().IsFromNfsServer(request)) {
+    nfs_listings_.AddHandle(caller.thread_id(), inode, file.fh);
+  }
   fuse_reply_open(request, &file);
   co_return Status{};
 }
 
 Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
+  if (name == kFailoverProbeName) co_return co_await AnswerFailoverProbe(request, InodeId(node), capacity);
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
   const InodeId inode(node);
@@ -259,7 +267,9 @@ Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::
     }
     connection().InvalidateAttributes(nodes_.GetNode(inode));
   }
-  co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
+  const Status status = co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
+  const bool is_listed = !status.ok() && nfs_listings_.ReplaceIfRemoved(caller.thread_id(), inode, status).ok();
+  co_return is_listed ? MakeError(ErrorCode::kNoAttribute) : status;
 }
 
 // The kernel opens a FIFO, and any file with O_PATH, without a request, so nothing keeps a removed one in the volume.
@@ -307,6 +317,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   if (answer.code() == ErrorCode::kStale) {
     if (const std::optional<Attributes> fifo = co_await FindRemovedFifo(thread_id, InodeId(node))) answer = *fifo;
   }
+  answer = nfs_listings_.ReplaceIfRemoved(thread_id, InodeId(node), std::move(answer));
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(answer));
   if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   if (co_await page_cache_.WaitForSizeChange(attributes)) {
@@ -318,6 +329,9 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     resolver_.ForgetThread(thread_id);
   }
   co_await kernel_permissions_.PrepareReply(attributes, open_files_.contains(attributes.inode));
+  if (attributes.has_xattrs && file.fh == 0 && connection().IsFromNfsServer(request)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await PrepareReplyToNfsServer(attributes));
+  }
   page_cache_.RecordWriterReturn(attributes.inode, thread_id);
   // The request has a handle if it is for SEEK_END.
   if (file.fh != 0) {
@@ -404,7 +418,11 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
 Task<Status> LiveFileSystem::ReadDirectory(fuse_ino_t node, DirectoryReply reply) {
   const ReadDirectoryQuery query{InodeId(node), directory_offsets().GetCookie(reply.GetStartCookie()),
                                  reply.GetMaxEntryCount()};
-  ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().ListNames(query));
+  const auto is_for_nfs_server = [&] { return nfs_listings_.IsListing(reply.GetThreadId(), query.directory); };
+  ViewReader& reader = client_.reader();
+  ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
+                            co_await (is_for_nfs_server() ? reader.RunQuery(query) : reader.ListNames(query)));
+  if (is_for_nfs_server()) nfs_listings_.RecordPage(reply.GetThreadId(), query.directory, page);
   reply.AddDotEntries(nodes_.GetNode(query.directory), nodes_.GetNode(page.parent ? page.parent : query.directory));
   for (size_t index = 0; index < page.entries.size(); ++index) {
     const auto& [name, cookie, attributes] = page.entries[index];

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fuse/device/file_system.h"
+#include "fuse/device/nfs_export.h"
 #include "fuse/live/append_parts.h"
 #include "fuse/live/attribute_resolver.h"
 #include "fuse/live/kernel_cache.h"
@@ -46,6 +47,7 @@ class LiveFileSystem final : public FileSystem {
   void ReleaseDirectory(InodeId inode, uint64_t handle) {
     kernel_permissions_.RemoveHandle(inode, handle);
     watcher_.RemoveHandle(inode, handle);
+    nfs_listings_.RemoveHandle(handle);
   }
   // Call it before the first handler runs, once the connection has INIT and the requests that it repeats.
   void StartServing();
@@ -60,6 +62,8 @@ class LiveFileSystem final : public FileSystem {
 
  private:
   friend class RoutingFileSystem;  // Starts the handlers.
+  // rowan-failover reads it from its lock file. The kernel passes the namespace only for CAP_SYS_ADMIN.
+  static constexpr std::string_view kFailoverProbeName = "trusted.rowan.failover";
   // Removes its handle unless the kernel has received it.
   class PendingHandle;
 
@@ -84,6 +88,14 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
   Task<Status> MutateAndReply(fuse_req_t request, Operation operation);
   Task<Status> MutateAndReplyEntry(fuse_req_t request, Operation operation);
+
+  // File servers: live_export_handlers.cc.
+  // For `lookup`, whose name is absent. kNotFound unless the NFS server has just listed it.
+  Task<Result<Attributes>> FindListedEntry(pid_t thread_id, LookupQuery lookup);
+  // Call it before the reply to a GETATTR of the NFS server.
+  Task<Status> PrepareReplyToNfsServer(Attributes& attributes);
+  // Ends the buffering of writes until the unmount. Succeeds if the volume commits, and `lock_file` has its locks.
+  Task<Status> AnswerFailoverProbe(fuse_req_t request, InodeId lock_file, size_t capacity);
 
   // Names and attributes: live_file_system.cc.
   // The last step of a LOOKUP, after KernelPermissions::PrepareReply.
@@ -126,6 +138,8 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file) override;
   Task<Status> ReleaseFile(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> SaveChanges(fuse_req_t request, OpenFile& file, uint64_t handle);
+  // Until the RELEASE of the writable `handle`, which finishes its file.
+  Task<> HoldSuperblock(uint64_t handle);
   Task<> RemoveHandle(InodeId inode, uint64_t handle);
   // Forgets `file` once it has no handle and the volume has accepted its close.
   void ForgetFileIfClosed(OpenFile& file);
@@ -194,11 +208,15 @@ class LiveFileSystem final : public FileSystem {
   PrivilegeRemover privileges_;
   AppendParts append_parts_{inspector()};
   LockWaiters lock_waiters_;
+  NfsListings nfs_listings_;
+  RetainedRecord failover_record_{client_.retained_memory(), RecordKind::kFailoverExport};
   std::optional<SplitReads> split_reads_;
   std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<void>> superblock_holds_;  // By handle.
   std::set<InodeId> refused_closes_;
   size_t release_count_ = 0;  // Of unanswered RELEASE requests.
+  TaskGroup write_back_stops_;
   TaskGroup close_retries_;
   TaskGroup handle_removals_;
 };

@@ -147,7 +147,6 @@ Task<> OpenFile::ReleaseLocks(uint64_t handle) {
 }
 
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
-  flushed_handles_.erase(handle);
   const bool had_kill_candidates = HasSignaledWriters(handle);
   if (had_kill_candidates) {
     co_await ReleaseLocks(handle);  // They must not last until a kill candidate has exited.
@@ -174,10 +173,6 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   state_.failed_handles.erase(handle);  // Finish may have detected a loss.
   if (!has_handles()) client_.ForgetLocks(inode());
   RetainState();
-}
-
-Task<> OpenFile::RemoveFlushedHandles() {
-  while (!flushed_handles_.empty()) co_await RemoveHandle(*flushed_handles_.begin());
 }
 
 Task<> OpenFile::BeginChange(pid_t thread_id) {
@@ -223,7 +218,6 @@ Task<Status> OpenFile::RunChange(pid_t thread_id, uint64_t handle, DataChangeKin
 void OpenFile::MarkUnfinished(pid_t thread_id) {
   if (!std::exchange(state_.is_unfinished, true)) mark_time_ = runtime_.Now();
   has_pending_close_ = false;
-  flushed_handles_.clear();
   killed_writers_.AddWriter(thread_id);
   RetainState();
 }

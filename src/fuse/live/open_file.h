@@ -41,11 +41,6 @@ class OpenFile {
   // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
   // else would end those locks or the file's mark while the session lives.
   Task<> RemoveHandle(uint64_t handle);
-  // Call it for a FLUSH of a writable handle that has succeeded.
-  void RecordFlush(uint64_t handle) { flushed_handles_.insert(handle); }
-  // RemoveHandle for each handle that has had such a FLUSH since the file's last change. Precondition: the kernel has
-  // released all handles.
-  Task<> RemoveFlushedHandles();
   bool has_handles() const { return !state_.handles.empty(); }
   bool has_writable_handles() const;
   bool IsWritable(uint64_t handle) const;
@@ -231,7 +226,6 @@ class OpenFile {
   std::optional<UnfinishedCause> provisional_failure_;
   bool is_opening_ = false;  // See ExpectDescriptor.
   bool has_pending_close_ = false;
-  std::set<uint64_t> flushed_handles_;
   TimePoint mark_time_;  // When `state_.is_unfinished` was set.
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};

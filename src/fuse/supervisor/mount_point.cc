@@ -7,7 +7,6 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mount.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
@@ -146,17 +145,6 @@ Result<KernelMount> AttachMount(const MountOptions& options) {
 bool IsConnected(const KernelMount& mount) {
   pollfd device{.fd = mount.device.get()};
   return poll(&device, 1, 0) <= 0;
-}
-
-// Only ustat(2) finds a superblock without a path. It waits for a destruction that is in progress, and fails with
-// ENOTCONN while the superblock lasts. So a success is that of another file system, which has reused the number.
-bool IsFileSystemDestroyed([[maybe_unused]] dev_t device_number) {
-#ifdef SYS_ustat
-  std::array<uint64_t, 8> statistics{};
-  return syscall(SYS_ustat, device_number, statistics.data()) == 0 || errno == EINVAL;
-#else
-  return false;
-#endif
 }
 
 // The kernel reuses a device number only after the connection has ended, so the order of these checks matters.

@@ -44,9 +44,6 @@ std::string FormatSelinuxOptions(const SelinuxContexts& contexts);
 Result<KernelMount> AttachMount(const MountOptions& options);
 // False after the last unmount and after `umount -f`.
 bool IsConnected(const KernelMount& mount);
-// True after the last unmount. False after `umount -f` while a file is open, and if the kernel does not tell.
-// Precondition: the connection of the mount with `device_number` has ended. It may block.
-bool IsFileSystemDestroyed(dev_t device_number);
 // False also if `mount` was lazily unmounted, or if another mount covers it.
 bool IsMountedAt(const KernelMount& mount, const std::string& mount_point);
 // Unmounts lazily. It does nothing unless IsMountedAt, because the path may lead to a successor. It also

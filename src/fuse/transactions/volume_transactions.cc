@@ -64,6 +64,7 @@ void VolumeTransactions::StartServing() {
 }
 
 bool VolumeTransactions::MayUse(fuse_req_t request, uint32_t owner_id) {
+  if (connection_.is_exported_by_nfs() && connection_.IsFromNfsServer(request)) return false;  // It acts for any user.
   const Caller caller = GetCaller(request);
   return caller.user_id() == owner_id || caller.user_id() == 0 || connection_.IsRefreshThread(caller.thread_id());
 }
