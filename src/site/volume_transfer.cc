@@ -115,10 +115,12 @@ Task<Status> VolumeTransfer::LockAndPullMap() {
       if (!status.ok()) DropPeer(peer, status);
       continue;
     }
-    if (status.code == ErrorCode::kCorrupt && context_.maps.status().ok() && ChooseBase()) {
+    const bool is_corrupt = status.code == ErrorCode::kCorrupt && context_.maps.status().ok();
+    if (is_corrupt && ChooseBase()) {
       needs_whole_map_ = true;
       continue;
     }
+    progress_.has_corrupt_map = is_corrupt;
     co_return status;
   }
 }

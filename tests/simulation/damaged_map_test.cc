@@ -290,6 +290,26 @@ TEST_F(DamagedMapTest, RecordsThatNoReplicaHasAreNamed) {
   EXPECT_THAT(CheckVolume().damaged_files, ElementsAre("\"/texture\" lacks map records"));
 }
 
+TEST_F(DamagedMapTest, ReleaseThatNoSiteCanStageFailsAndBlocksNothing) {
+  StartWithFile(/*site_count=*/3);
+  DamageReplicas(cluster_->ListNodes(NodeKind::kMeta), GetChunkPrefix());
+  cluster_->RunFor(20s);
+  ASSERT_THAT(Run(cluster_->CallCatalog(UpgradeClusterRequest{kFeatureVersion6})), IsOk());
+  cluster_->RunFor(20s);
+  const PublishReleaseRequest damaged{cluster_->MakeRequestId(), "show", {{volume_.name}}};
+  ASSERT_THAT(Run(cluster_->CallCatalog(damaged)), IsOk());
+  cluster_->CreateVolume("other");
+  const PublishReleaseRequest whole{.request_id = cluster_->MakeRequestId(),
+                                    .channel = "show",
+                                    .sources = {{"other"}},
+                                    .dropped_volumes = {volume_.name}};
+  ASSERT_THAT(Run(cluster_->CallCatalog(whole)), IsOk());
+  cluster_->RunFor(60s);
+  EXPECT_THAT(Run(cluster_->CallCatalog(GetPublishStatusRequest{damaged.request_id}))->error.message,
+              testing::HasSubstr("no site can stage release 1"));
+  EXPECT_EQ(Run(cluster_->CallCatalog(GetPublishStatusRequest{whole.request_id}))->phase, PublishPhase::kActivated);
+}
+
 TEST_F(DamagedMapTest, RaftSnapshotIsFollowedByAComparison) {
   StartWithFile(/*site_count=*/0, [](NodeConfig& config) { config.meta.raft.retained_log_bytes = 1; });
   std::vector<std::string> followers = cluster_->ListNodes(NodeKind::kMeta);

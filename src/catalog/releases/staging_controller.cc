@@ -71,7 +71,8 @@ Task<Result<SitePlan>> StagingController::HandleSyncSite(const PeerIdentity&, Sy
                     std::move(request.progress),
                     request.is_disk_unwritable,
                     std::move(request.incomplete_releases)};
-  if (report.staged_releases != reports_[request.site].staged_releases || report.is_disk_unwritable) {
+  if (report.staged_releases != reports_[request.site].staged_releases || report.is_disk_unwritable ||
+      std::ranges::any_of(report.progress, &StagingProgress::has_corrupt_map)) {
     replica_.changed().NotifyAll();
   }
   reports_[request.site] = std::move(report);
@@ -144,6 +145,25 @@ Task<> StagingController::ActivateRelease(ReleaseKey release) {
   majority_times_.erase(majority_times_.lower_bound({release.channel}), majority_times_.upper_bound(release));
 }
 
+Status StagingController::CheckMayBeStaged(const ReleaseKey& release) const {
+  if (!replica_.state().topology.HasFeatureVersion(kFeatureVersion6)) return {};
+  std::string problem;
+  for (const NodeId site : ListSites(release.channel, /*includes_dead=*/false)) {
+    const auto report = reports_.find(site);
+    if (report == reports_.end()) return {};
+    const auto progress = std::ranges::find(report->second.progress, release, &StagingProgress::release);
+    if (progress == report->second.progress.end() || !progress->has_corrupt_map) return {};
+    problem = progress->problem;
+  }
+  if (problem.empty()) return {};
+  return MakeError(ErrorCode::kIoError, "no site can stage release {} of channel {:?}: {}", release.number,
+                   release.channel, problem);
+}
+
+Task<> StagingController::FailRelease(ReleaseKey release, Status error) {
+  if ((co_await replica_.ProposeUntilApplied(FailReleaseCommand{release, error})).ok()) LogWarning("{}", error);
+}
+
 Task<> StagingController::Run() {
   Runtime& runtime = replica_.runtime();
   KeyedTasks<ReleaseKey> activations(replica_.changed());
@@ -153,7 +173,9 @@ Task<> StagingController::Run() {
       for (const auto& [number, record] : channel.releases) {
         if (record.state != ReleaseState::kStaging) continue;
         const ReleaseKey key{name, number};
-        if (const TimePoint activation_time = UpdateActivationTime(key); activation_time <= runtime.Now()) {
+        if (const Status error = CheckMayBeStaged(key); !error.ok()) {
+          activations.SpawnUnlessRunning(key, FailRelease(key, error));
+        } else if (const TimePoint activation_time = UpdateActivationTime(key); activation_time <= runtime.Now()) {
           activations.SpawnUnlessRunning(key, ActivateRelease(key));
         } else {
           wake_time = std::min(wake_time, activation_time);

@@ -42,6 +42,9 @@ class StagingController {
   // When `release` is to be activated unless something changes; TimePoint::max() if it lacks a majority.
   TimePoint UpdateActivationTime(const ReleaseKey& release);
   Task<> ActivateRelease(ReleaseKey release);
+  // An error if every live site has found a map of `release` corrupt. It would block the channel's later releases.
+  Status CheckMayBeStaged(const ReleaseKey& release) const;
+  Task<> FailRelease(ReleaseKey release, Status error);
 
   CatalogReplica& replica_;
   std::map<NodeId, SiteReport> reports_;

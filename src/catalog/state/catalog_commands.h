@@ -243,6 +243,13 @@ struct ActivateReleaseCommand {
   ReleaseKey release;
 };
 
+// Ends a release that is still being staged, and fails its publish with `error`. Feature version 6.
+struct FailReleaseCommand {
+  using Format = LogEntryFormat;
+  ReleaseKey release;
+  Status error;
+};
+
 struct RetireReleaseCommand {
   using Format = LogEntryFormat;
   ReleaseKey release;
@@ -309,15 +316,17 @@ struct RotateOwnerTokenCommand {
   uint64_t newest_token = 0;
 };
 
-using CatalogCommand = std::variant<
-    ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand, RemoveGrantCommand,
-    RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand, RestoreVolumeCommand,
-    FinishVolumeCreationCommand, BeginVolumePurgeCommand, FinishVolumePurgeCommand, PublishReleaseCommand,
-    RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand, DeleteChannelCommand, AbandonAttemptCommand,
-    FinishAttemptCommand, ActivateReleaseCommand, RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand,
-    MoveVolumeCommand, FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
-    ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand, SetSiteChannelsCommand,
-    SetColdPolicyCommand, AddS3ClassCommand, SetS3AccessCommand, RemoveS3ClassCommand, RotateOwnerTokenCommand>;
+using CatalogCommand =
+    std::variant<ChangeTopologyCommand, AddNodesCommand, DrainNodeCommand, RemoveNodeCommand, SetGrantCommand,
+                 RemoveGrantCommand, RevokeCertificateCommand, CreateVolumeCommand, DeleteVolumeCommand,
+                 RestoreVolumeCommand, FinishVolumeCreationCommand, BeginVolumePurgeCommand, FinishVolumePurgeCommand,
+                 PublishReleaseCommand, RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand,
+                 DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
+                 RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
+                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand, RecordRefusalCommand,
+                 ActivateCandidateCommand, CloneVolumeCommand, SetMaintenanceCommand, RecordStoreStopCommand,
+                 SetSiteChannelsCommand, SetColdPolicyCommand, AddS3ClassCommand, SetS3AccessCommand,
+                 RemoveS3ClassCommand, RotateOwnerTokenCommand, FailReleaseCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -403,6 +412,7 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command);
 Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command);
+Status ApplyCommand(ApplyContext& context, const FailReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const ActivateCandidateCommand& command);
 Status ApplyCommand(ApplyContext& context, const RetireReleaseCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command);

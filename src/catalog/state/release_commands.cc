@@ -335,6 +335,16 @@ Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command
   return {};
 }
 
+Status ApplyCommand(ApplyContext& context, const FailReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* record, FindRelease(context.state, command.release));
+  if (record->state != ReleaseState::kStaging) return MakeError(ErrorCode::kConflict);
+  for (auto& [request_id, outcome] : context.state.requests.outcomes) {
+    if (outcome.release == command.release) outcome = {command.error};
+  }
+  RemoveRelease(context, command.release);
+  return {};
+}
+
 Status ApplyCommand(ApplyContext& context, const ActivateCandidateCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {command.channel, command.number}));
   const ChannelRecord& channel = context.state.channels.at(command.channel);
@@ -437,11 +447,7 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command) 
     }
   }
   for (const ReleaseNumber number : ListStagingReleases(*channel)) {
-    const ReleaseKey key{command.channel, number};
-    for (auto& [request_id, outcome] : context.state.requests.outcomes) {
-      if (outcome.release == key) outcome = {error};
-    }
-    RemoveRelease(context, key);
+    std::ignore = ApplyCommand(context, FailReleaseCommand{{command.channel, number}, error});
   }
   return {};
 }

@@ -26,6 +26,7 @@ struct StagingProgress {
 
   static constexpr size_t kBaseFieldCount = 4;
   uint64_t staged_record_count = 0;  // Of the maps, which precede the payload.
+  bool has_corrupt_map = false;      // Even the whole map from the shard does not balance, so a retry cannot help.
 };
 
 struct PlannedRelease {
