@@ -31,6 +31,17 @@ def publish_only(channel, *arguments):
     return channel.cluster.run_json("release", "publish", "assets", "--only", *arguments)["release"]
 
 
+def test_diff_has_the_xattr_of_a_directory_to_which_a_partial_release_has_added(channel):
+    os.setxattr(channel.source / "wood", "user.state", b"old")
+    channel.publish("second")
+    os.setxattr(channel.source / "wood", "user.state", b"new")
+    (channel.source / "wood/added").write_text("added")
+    assert publish_only(channel, "assets:wood/added") == 3
+    channel.cluster.run("release", "publish", "assets")
+    assert channel.cluster.run_json("release", "diff", "assets", 3, 4) == [
+        {"change": "modified", "path": "assets/wood/"}]
+
+
 def test_release_gets_only_the_named_paths_and_sites_fetch_only_their_bytes(channel):
     cluster, source = channel.cluster, channel.source
     root = channel.mount().path

@@ -3,6 +3,7 @@
 #include "volume/backup/lost_ranges.h"
 #include "volume/backup/staged_changes.h"
 #include "volume/branch/transactions.h"
+#include "volume/operations/directory_accounts.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
 #include "volume/shard/live_shard.h"
@@ -98,8 +99,19 @@ Status CreateClone(LiveShard& shard, const OperationContext& context, const Crea
   clone.header.usage = usage.value;
   clone.map.Save(usage);
   InheritMarks(source, base, clone, context.feature_version);
+  clone.header.map.has_repaired_marks = context.feature_version >= kFeatureVersion6;
   ReloadHiddenDirectory(clone);
   return {};
+}
+
+void RepairInheritedMarks(LiveVolume& volume) {
+  MapState& state = volume.header.map;
+  if (!state.history.inherited_snapshot || state.has_repaired_marks) return;
+  const UnfinishedList* list = volume.map.Find<UnfinishedList>(state.history.inherited_snapshot, InodeId());
+  const bool is_complete = list == nullptr || list->IsComplete(GetMarksPerPage(volume));
+  if (!is_complete) BeginFileSearch(volume, list->HasAllImports(GetMarksPerPage(volume)));
+  // The count cannot restart during a tree job, so a later change tries again.
+  state.has_repaired_marks = is_complete || RestartDirectoryCount(volume).ok();
 }
 
 void DetachClone(LiveShard& shard, const LiveVolume& volume) {

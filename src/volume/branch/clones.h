@@ -13,6 +13,9 @@ struct LiveShard;
 // `context` is of the source. `version_history` is that of a new volume.
 Status CreateClone(LiveShard& shard, const OperationContext& context, const CreateShardCloneCommand& command,
                    VersionHistory version_history);
+// Before feature version 6, a clone never got the rows of the marks that its snapshot's list omits. If `volume` is such
+// a clone, this begins the search for them. Call it before each change at feature version 6.
+void RepairInheritedMarks(LiveVolume& volume);
 // Releases the source's snapshot if `volume` is a clone. Call it when the shard deletes `volume`.
 void DetachClone(LiveShard& shard, const LiveVolume& volume);
 // For a purged volume that has clones: begins to free all that they do not inherit.

@@ -26,7 +26,8 @@ struct MapState {
   // A replica has neither. Feature version 5.
   TreeJobTable tree_jobs;
   ChangeFeedState change_feed;
-  bool is_purged = false;  // The volume only keeps what its clones inherit. Feature version 6.
+  bool is_purged = false;           // The volume only keeps what its clones inherit. Feature version 6.
+  bool has_repaired_marks = false;  // Of a clone: RepairInheritedMarks has nothing left to do. Feature version 6.
 };
 
 class VolumeMap {

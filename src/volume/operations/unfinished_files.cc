@@ -156,6 +156,20 @@ bool IsBeingRemoved(LiveVolume& volume, const UnfinishedFile& mark) {
   return mark.inode && volume.header.map.tree_jobs.has_hidden_directory && FindHiddenRoot(volume, mark.inode);
 }
 
+// Deletes the mark at `path` if it stands for the files that a clone has yet to find.
+void DeleteSearchMark(LiveVolume& volume, std::string_view path) {
+  const std::string key = volume.MakeNameKey(VolumeTable::kImports, path);
+  const std::optional<ImportMark> mark = LoadStored<ImportMark>(volume.store(), key);
+  if (mark && mark->host_name == kOmittedFilesHost) volume.store().Delete(key);
+}
+
+// Whether a publish should wait for the end of `mark`, instead of failing at once.
+bool MayEndByItself(LiveVolume& volume, const UnfinishedFile& mark) {
+  return mark.cause == UnfinishedCause::kOpen || IsBeingRemoved(volume, mark) ||
+         (mark.IsPlaceholder() && mark.host_name == kOmittedFilesHost &&
+          !volume.header.quotas.directories.IsComplete());
+}
+
 void StopImport(LiveVolume& volume, Cached<Session>& session) {
   session->is_writer = false;
   volume.map.cache().Write(session);
@@ -303,11 +317,15 @@ void AddInheritedMark(LiveVolume& volume, const Inode& file) {
   }
 }
 
-void FinishFileSearch(LiveVolume& volume) {
+void BeginFileSearch(LiveVolume& volume, bool has_all_imports) {
+  DeleteSearchMark(volume, "/");
   const std::string key = volume.MakeNameKey(VolumeTable::kImports, kPlaceholderMarkPath);
-  const std::optional<ImportMark> mark = LoadStored<ImportMark>(volume.store(), key);
-  if (mark && mark->host_name == kOmittedFilesHost) volume.store().Delete(key);
+  if (volume.store().Get(key)) return;
+  volume.store().Put(key,
+                     EncodeToString(ImportMark{kNoSession, has_all_imports ? kOmittedFilesHost : kOmittedImportsHost}));
 }
+
+void FinishFileSearch(LiveVolume& volume) { DeleteSearchMark(volume, kPlaceholderMarkPath); }
 
 ImportRoots ListImportRoots(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
   ImportRoots roots_by_path;
@@ -404,7 +422,7 @@ UnfinishedPage ListUnfinishedWithRecordedPaths(LiveVolume& volume, const ListUnf
         return page;
       }
       UnfinishedFile file = DecodeMark(volume, table, row);
-      if (query.omits_open_files && (file.cause == UnfinishedCause::kOpen || IsBeingRemoved(volume, file))) continue;
+      if (query.omits_open_files && MayEndByItself(volume, file)) continue;
       if (file.inode) file.path = BuildPath(volume, file.inode);
       page.files.push_back(std::move(file));
     }

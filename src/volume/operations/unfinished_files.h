@@ -38,6 +38,8 @@ void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& m
 // files that `list` omits have no rows, until AddInheritedMark has been called for each.
 void RestoreImportMarks(LiveVolume& volume, const UnfinishedList* list, bool needs_file_search,
                         FeatureVersion feature_version);
+// Gives a clone from before feature version 6 the placeholder that RestoreImportMarks would have given it.
+void BeginFileSearch(LiveVolume& volume, bool has_all_imports);
 // Adds the row of a mark that a clone's `file` has inherited without one.
 void AddInheritedMark(LiveVolume& volume, const Inode& file);
 // Call it once AddInheritedMark has been called for every inode.

@@ -116,7 +116,10 @@ class CommandExecutor {
 Result<LiveVolume*> CommandExecutor::BeginVolumeChange(VolumeId id) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume* const found, shard_.FindVolumeForUpdate(id));
   found->header.version_history.RecordLeader(shard_.store, id, shard_.group, term_, time_, found->header.version);
-  if (feature_version_ >= kFeatureVersion6) BeginTrackingChanges(*found);
+  if (feature_version_ >= kFeatureVersion6) {
+    BeginTrackingChanges(*found);
+    RepairInheritedMarks(*found);
+  }
   return found;
 }
 

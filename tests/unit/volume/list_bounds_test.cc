@@ -144,6 +144,23 @@ TEST_F(ListBoundsTest, CloneFindsAllItsUnfinishedFiles) {
   EXPECT_EQ(TryHold(), Status());
 }
 
+TEST_F(ListBoundsTest, UpgradeFindsTheMarksThatAnOldCloneHasLost) {
+  for (int index = 0; index < 5; ++index) AbandonFile(MakeName());
+  feature_version = kFeatureVersion5;
+  Clone();
+  CountInodes(100);
+  Import("", /*succeeds=*/true);
+  for (const UnfinishedFile& mark : ListMarks()) {
+    ASSERT_TRUE(Apply(AcceptUnfinishedCommand{kGroup, volume_, mark.inode}).ok());
+  }
+  ASSERT_EQ(TryHold(), Status());
+  feature_version = kFeatureVersion6;
+  EXPECT_THAT(TryHold().message, HasSubstr("still searching"));
+  EXPECT_THAT(ListMarks(/*omits_open_files=*/true), IsEmpty()) << "a publish waits for the search";
+  while (!state->garbage().ListUncountedVolumes().empty()) CountInodes(100);
+  EXPECT_EQ(ListMarks().size(), 3);
+}
+
 TEST_F(ListBoundsTest, OnlyAnAcceptanceEndsTheMarkOfOmittedImports) {
   for (const char* name : {"a", "b", "c"}) Import(name, /*succeeds=*/false);
   const Version snapshot = CreateSnapshot("full");
