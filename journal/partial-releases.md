@@ -28,13 +28,22 @@ back to the last release for everything outside the paths. Now it passes that ve
 ## Not splitting a transaction
 
 The directory of a transaction is too coarse, because tools begin at the volume's root. A mark on each inode is overwritten by the next
-change. So a commit logs its inodes while an older snapshot exists. The result has a transaction's change of an inode if its content version is
-at least the commit's; that needs no record of what earlier partial releases have included.
+change. So a commit logs its inodes while an older snapshot exists.
 
 Inodes alone were wrong: a tile that the transaction had created, and that a later `sed -i` had replaced, was in neither snapshot, and the
-release got the manifest without it. So the log also has the names, each with its directory's inode and path. It also marks
+release got the manifest without it. So the log also has the names, and the directories above them. It also marks
 moved directories, because swapping in a staged directory changes no inode and no name below it. Mirror rounds and reverts bypass the log, so after them
 `--only` is refused until the next full release.
+
+| Rule | Result |
+|---|---|
+| 0.5: the result has a change if the inode's content version is at least the commit's | Wrong three times (branch-1, -3, -5). The planner raises those versions itself, and a name has none. |
+| On what a transaction has changed, the finished snapshot equals its source or its base | Safe, but too strict by itself. After one transaction over two assets was released, later updates of either could only be released together. |
+| The same, and a composite snapshot records the transactions that it has whole | Chosen. A missing record only causes a refusal, so the set can be bounded, and those of 0.5 need no conversion. |
+
+A directory above the paths is released only in part. Refusing whenever its path leads to different inodes in the base and the source would have broken
+`rm -r chair; mkdir chair; ...; --only chair/a` for users without transactions. So it is refused only if an unreleased transaction has moved that directory, or
+changed something in it.
 
 An inode that the base also has outside the paths could have been copied under a new number. For a moved directory that renumbers a whole tree,
 and again at each later partial release. It is refused instead, unless only the file's names have changed. Such a file first kept its content
