@@ -37,3 +37,19 @@ A scheduler pins each task, so the pin counts against the 45 ms that it saves.
 
 `rowan bench render --exec` starts a real job for each task, and waits for its exit. Its command is an idle shell, and the task's thread walks from that shell's root
 directory, so the checks keep their shared state. Each such thread has its own descriptor table: otherwise every job would inherit, and then flush, the other tasks' frames.
+
+## Who belongs to a job
+
+A job with a namespace needs no inference: its members are those that see its `current`. Without one, the mount searches the caller's
+ancestors for a pin, which is exact as long as the pin's root has only members below it, and is alive.
+
+| Case | Option | Verdict |
+|---|---|---|
+| The caller has earlier children | Exclude processes that are older than the pin | Rejected: their later orphans pass to the same subreaper |
+| | Pin only the inner supervisor | Rejected: after its death, members would run unpinned until the outer one has killed them |
+| | **Fork a new outer supervisor** | Built, for a caller that has children or is process 1 |
+| Both supervisors are killed, and the job has overwritten its tag (KB20) | Refuse to run without a namespace, unless `--no-namespace` is given | Rejected: it stops every job on a host with private mounts, and in a container without user namespaces |
+| | Use a namespace on such hosts too | Rejected: the job would not survive a remount |
+| | **A seccomp filter that ignores changes of the tagged limit** | Built, for a job that gets no namespace although it has not declined one. It was once rejected because it disables `sudo` for users other than root. The default user namespace does that too, with the same remedy. |
+
+`--no-namespace` still has no filter, so such a job can overwrite its tag. So can a job whose namespace has lost its cover in a remount.

@@ -141,3 +141,16 @@ def test_walk_that_began_in_an_outage_reaches_current_release(channel):
             finally:
                 cluster.resume_node("site-0")
             assert reader.communicate(timeout=60)[0] == text
+
+
+@pytest.mark.xfail(reason="KB20: with --no-namespace, two hard limits and the timer slack overwrite the tag",
+                   raises=AssertionError, strict=True)
+def test_orphaned_job_that_sets_its_hard_limits_and_timer_slack_keeps_its_tag(create_cluster, fuse):
+    channel = SmallChannel(create_cluster)
+    channel.publish("one")
+    root = channel.mount().path
+    prologue = "ulimit -x 100 -R 1000000; echo 50000 > /proc/$$/timerslack_ns;"
+    job = start_job([root], prologue + format_orphan_script(root / "current/assets/version"))
+    kill_supervisors(job, 2)
+    channel.publish("two")
+    assert STALE_MESSAGE in job.communicate("\n", 60)[0]
