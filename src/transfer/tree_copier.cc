@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "runtime/synchronization.h"
+#include "client/read/granted_paths.h"
 #include "transfer/content_comparison.h"
 #include "transfer/copy_permissions.h"
 #include "transfer/temporary_files.h"
@@ -80,6 +81,19 @@ class TreeCopier {
     RecordResult(destination.path, status);
   }
 
+  // Gives the `searchable_directories_` below the entry `root_name` of `parent` their final modes.
+  Task<> FinishSearchableDirectories(TreeInode& parent, const std::string& root_name) {
+    for (const auto& [path, metadata] : searchable_directories_) {
+      Result<TreeInode::Pointer> directory = co_await parent.LookUp(root_name);
+      // An ancestor that is open has the owner's permissions, until it is destroyed.
+      std::vector<TreeInode::Pointer> ancestors;
+      for (const std::string& name : SplitPath(path)) {
+        if (directory.ok()) directory = co_await ancestors.emplace_back(*std::move(directory))->LookUp(name);
+      }
+      RecordResult(path, directory.ok() ? co_await (*directory)->Finish(metadata) : directory.status());
+    }
+  }
+
   Task<Status> CopyData(TreeInode& source, TreeInode& target) {
     const uint64_t size = source.attributes().size;
     Status status;
@@ -149,7 +163,7 @@ class TreeCopier {
   }
 
   Task<Status> CopyDirectory(TreeInode& source, const Destination& destination) {
-    const InodeMetadata metadata = GetExpectedMetadata(source);
+    InodeMetadata metadata = GetExpectedMetadata(source);
     ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer target, co_await FindExisting(destination));
     const bool is_new = !target || !target->is_directory();
     if (is_new) {
@@ -178,7 +192,13 @@ class TreeCopier {
       ROWAN_CO_RETURN_IF_ERROR(co_await DeleteExtraneousEntries(source, *target, destination.path));
     }
     ++progress_.directory_count;
-    co_return options_.is_dry_run ? Status() : co_await target->Finish(metadata);
+    if (options_.is_dry_run) co_return Status();
+    // A later hard link may need the path of a first copy in this directory.
+    if (has_hard_links_ && (metadata.attributes.mode & S_IXUSR) == 0 && !destination.path.empty()) {
+      searchable_directories_.emplace_back(destination.path, metadata);
+      metadata.attributes.mode |= S_IXUSR;
+    }
+    co_return co_await target->Finish(metadata);
   }
 
   Task<Status> StartChildren(TreeInode& source, Destination parent, TaskGroup& children) {
@@ -237,6 +257,7 @@ class TreeCopier {
       ROWAN_CO_RETURN_IF_ERROR(co_await options_.report_source_file(attributes.inode, destination.path));
     }
     if (attributes.link_count <= 1) co_return (co_await CopyFile(source, destination)).status();
+    has_hard_links_ = true;
     const auto [position, is_first] = hard_linked_inodes_.try_emplace(
         GetInodeKey(source), HardLinkedInode{{}, attributes.link_count, attributes.change_time});
     // The first copy would have other content, if the file has been rewritten or another one has got its number.
@@ -384,6 +405,9 @@ class TreeCopier {
   Semaphore file_slots_{LimitConcurrency(kMaxConcurrentFiles, 4)};
   Semaphore directory_slots_{LimitConcurrency(kMaxConcurrentDirectories, 128)};
   Semaphore buffer_bytes_{kMaxBufferedBytes};
+  bool has_hard_links_ = false;
+  // Those that have S_IXUSR only until the copy ends, with their final metadata. Children precede their parents.
+  std::vector<std::pair<std::string, InodeMetadata>> searchable_directories_;
   // An inode is forgotten at its last link.
   absl::flat_hash_map<InodeKey, HardLinkedInode> hard_linked_inodes_;
   // The target's inodes with several links that already stand for an inode of the source.
@@ -395,7 +419,8 @@ class TreeCopier {
 Task<Status> TransferTree(TreeInode& source, TreeInode* target_directory, std::string name, CopyOptions options,
                           CopyProgress& progress) {
   TreeCopier copier(std::move(options), progress);
-  co_await copier.CopyInode(source, {.directory = target_directory, .name = std::move(name)});
+  co_await copier.CopyInode(source, {.directory = target_directory, .name = name});
+  if (target_directory != nullptr) co_await copier.FinishSearchableDirectories(*target_directory, name);
   if (!copier.first_error().ok() || progress.failed_entry_count == 0) co_return copier.first_error();
   std::string causes;
   for (const Status& change : copier.concurrent_changes()) causes += change.ToString() + "; ";

@@ -276,6 +276,14 @@ def test_root_without_the_right_to_mount_keeps_its_permissions(asset_paths):
     assert read_tree(remote) == {"model": "new"}
 
 
+@requires_root
+def test_capability_that_concerns_no_file_does_not_refuse_a_job(asset_paths):
+    skip_under_thread_sanitizer("every process has a second thread, so it cannot create a user namespace")
+    subprocess.run(["setpriv", "--bounding-set", "-all,+sys_nice,+setfcap", ROWAN_BINARY, "transaction", "run", ".", "--",
+                    "touch", "added"], cwd=asset_paths[0], check=True, timeout=120)
+    assert (asset_paths[1] / "added").exists()
+
+
 def test_ignored_hangup_does_not_abort_a_job(asset_paths):
     script = "exec 3<&0; (while kill -0 $$; do sleep 0.1; done; echo started; read line <&3; printf new >model) 2>&- &"
     with subprocess.Popen(["nohup", ROWAN_BINARY, "transaction", "run", ".", "--", "bash", "-c", script], text=True,

@@ -12,6 +12,7 @@ import pytest
 
 from harness import run_rowan, wait_until
 from harness.processes import ROWAN_BINARY
+from mount_support import requires_root
 from transfer_support import MIB, create_files, create_many_files, create_varied_tree, describe_tree, list_files
 
 
@@ -81,7 +82,8 @@ def create_directory_tree(path):
     (path / "link").symlink_to("../kept")
 
 
-def test_second_run_follows_every_change_of_type(cluster, source):
+@pytest.mark.parametrize("deletes", [False, True], ids=["plain", "delete"])
+def test_second_run_follows_every_change_of_type(cluster, source, deletes):
     creators = {"tree": create_directory_tree, "empty": os.mkdir, "file": lambda path: path.write_bytes(b"file"),
                 "symlink": lambda path: path.symlink_to("kept"), "fifo": os.mkfifo,
                 "link": lambda path: os.link(source / "kept/file", path)}
@@ -90,16 +92,18 @@ def test_second_run_follows_every_change_of_type(cluster, source):
         shutil.rmtree(source)
         (source / "kept").mkdir(parents=True)
         (source / "kept/file").write_bytes(b"kept")
-        # An empty directory does not replace a tree: it is merged into it.
+        # An empty directory does not replace a tree: it is merged into it. Without --delete, nothing replaces one.
         for types in set(itertools.permutations(creators, 2)) - {("tree", "empty")}:
-            creators[types[run_index]](source / "-".join(types))
-        if run_index == 0:
+            if deletes or types[0] != "tree":
+                creators[types[run_index]](source / "-".join(types))
+        if run_index == 0 and deletes:
             for index in range(5000):  # Several pages of a listing.
                 (source / "tree-symlink" / str(index)).touch()
-        results = [cluster.run_json("import", source, "assets", "--delete"),
-                   cluster.run_json("export", "assets", destination, "--delete")]
+        options = ["--delete"] if deletes else []
+        results = [cluster.run_json("import", source, "assets", *options),
+                   cluster.run_json("export", "assets", destination, *options)]
         assert describe_tree(destination) == describe_tree(source)
-    assert [result["removed_entry_count"] for result in results] == [5000 + 4 * 4 + 4] * 2
+    assert [result["removed_entry_count"] for result in results] == [(5000 + 4 * 4 if deletes else 0) + 4] * 2
 
 
 def test_only_delete_replaces_a_directory_that_has_entries(cluster, source):
@@ -320,6 +324,26 @@ def test_unprivileged_export_drops_setuid_and_updates_read_only_directory(cluste
         assert (home / "output/directory/tool").read_bytes() == content
         assert (home / "output/directory/tool").stat().st_mode == stat.S_IFREG | 0o555
         assert (home / "output/directory").stat().st_mode == stat.S_IFDIR | 0o555
+
+
+@requires_root
+def test_unprivileged_export_links_into_directories_that_their_owner_cannot_search(cluster, source):
+    create_files(source, "0/inner/file")
+    directories = [f"{index}/inner" for index in range(200)]
+    for name in directories[1:]:
+        (source / name).mkdir(parents=True)
+        os.link(source / "0/inner/file", source / name / "file")
+    for name in directories:
+        (source / name).chmod(0o444)
+        (source / name).parent.chmod(0o400)
+    cluster.run("import", source, "assets")
+    home = cluster.root / "home"
+    shutil.copytree(cluster.directory, home, ignore=shutil.ignore_patterns("nodes"))
+    shutil.copy(ROWAN_BINARY, home / "rowan")
+    subprocess.run(["chown", "-R", "1234:1234", home, source], check=True)
+    subprocess.run([home / "rowan", "--config", home / "admin.toml", "export", "assets", home / "output"],
+                   user=1234, group=1234, extra_groups=[], check=True, timeout=120)
+    assert describe_tree(home / "output") == describe_tree(source)
 
 
 def test_block_volume_round_trip(cluster):

@@ -63,7 +63,7 @@ Status JoinNamespace(pid_t child_id, int channel, bool maps_all_ids) {
 }  // namespace
 
 // No process can leave a user namespace, and one whose ids are not mapped is useless. So a child creates it first.
-Status EnterUserNamespace() {
+Status EnterUserNamespace(uint64_t kept_capabilities) {
   const std::string status_text = ReadProcessFile(getpid(), "status");
   const std::vector<uint64_t> effective = ParseStatusField(status_text, "CapEff", 16);
   const std::vector<uint64_t> bounding = ParseStatusField(status_text, "CapBnd", 16);
@@ -71,7 +71,7 @@ Status EnterUserNamespace() {
     return MakeError(ErrorCode::kNotSupported, "cannot read /proc/self/status");
   }
   const bool maps_all_ids = (effective[0] & kIdMappingCapabilities) == kIdMappingCapabilities;
-  if (effective[0] != 0 && !maps_all_ids) {
+  if ((effective[0] & kept_capabilities) != 0 && !maps_all_ids) {
     return MakeError(ErrorCode::kNotPermitted, "a user namespace would end the capabilities {:#x}", effective[0]);
   }
   int ends[2];

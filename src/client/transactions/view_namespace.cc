@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <linux/capability.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
@@ -18,9 +19,12 @@
 namespace rowan {
 namespace {
 
+constexpr uint64_t kFileCapabilities =
+    1 << CAP_CHOWN | 1 << CAP_DAC_OVERRIDE | 1 << CAP_DAC_READ_SEARCH | 1 << CAP_FOWNER | 1 << CAP_FSETID;
+
 Status EnterMountNamespace() {
   if (unshare(CLONE_NEWNS) != 0) {
-    ROWAN_RETURN_IF_ERROR(EnterUserNamespace());
+    ROWAN_RETURN_IF_ERROR(EnterUserNamespace(kFileCapabilities));
     if (unshare(CLONE_NEWNS) != 0) return MakeSystemError(errno, "cannot create a mount namespace");
   }
   // As slaves, the mounts do not pass the cover on to the host.
