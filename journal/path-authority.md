@@ -16,7 +16,7 @@ a container can bring its own program.
 | Is the mount writable? | The write probe, before each changing ioctl. A restart of the mount forgets it, so the command repeats the pair. | |
 | Is anything mounted below? | The mount opens `/proc/TID/fd/N`, checks its device and inode, and compares its path with the caller's mount table. | Resolving the table's paths in the volume: the root of a bind mount keeps an outdated name after another host's rename, so the check would pass wrongly. Comparing only names refuses `shot-b/approved` for a mount on `shot-a/approved`. |
 | May the caller read the source? | A random token from an ioctl on it, valid once and for 10 s. | Remembering the thread's last ioctl would keep 0.5's command working, but thread ids are reused. |
-| May the caller enter a view? | The lookup is in the transaction's directory or its parent, so the kernel has checked the ancestors. | Every ancestor would keep a Samba share's root working, but the mount would have to repeat the checks of each mode and mount in between, in each path walk. |
+| May the caller enter a view? | The lookup is in the transaction's directory or its parent, so the kernel has checked the ancestors. Higher up, as in a Samba share's root, the mount checks each directory between and the caller's mount table, in every walk. | Only the parent was built first. It broke a documented use for no gain. |
 
 A view must stay reachable in the conflict that removes its directory. So it also resolves at its first path, and in the last
 remaining directory of that path. It can be read and aborted there. A commit needs the present path.

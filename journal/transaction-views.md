@@ -17,7 +17,7 @@ While a tool replaced the 50 tiles of one texture, 3 of 3 releases mixed old and
 | **`PARENT/.transaction-ID`** | `..` and relative symlinks are right, and there is no virtual node | A mount's root has no parent |
 
 In 0.5 the name resolved in every directory of the volume, which covered the root, a share of the directory itself and a removed parent.
-That [bypassed the kernel's checks](path-authority.md), so it now resolves only in those places.
+That [bypassed the kernel's checks](path-authority.md), so it now resolves only on the way to its directory.
 The kernel gives a directory one dentry, and moves it to wherever it was last looked up. So only the owner's lookup may use a new
 parent: another user could otherwise redirect the owner's `..`. Another user's lookup under the present parent succeeds, and the
 next request fails, because a failed lookup unhashes the dentry and breaks the owner's `getcwd`.

@@ -5,8 +5,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
-#include "runtime/synchronization.h"
 #include "client/read/granted_paths.h"
+#include "runtime/synchronization.h"
 #include "transfer/content_comparison.h"
 #include "transfer/copy_permissions.h"
 #include "transfer/temporary_files.h"

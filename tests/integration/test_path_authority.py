@@ -202,7 +202,36 @@ def test_view_does_not_outlast_a_lockout(shots_cluster, asset_paths):
     local.chmod(0o700)
     for directory in (remote, remote.parent):
         assert run_in_container("", f"cat {directory}/{name}/model", USER_ID).stdout == "ready\n"
-    assert "not in this directory" in run_rowan("transaction", "abort", remote.parent / name, check=False).stderr
+    result = run_in_container("", f"rowan transaction abort {remote.parent / name}", USER_ID)
+    assert "not in this directory" in result.stderr
+    local.chmod(0o755)
+    assert run_in_container("", f"cat {remote.parent}/{name}/model", USER_ID).stdout == "ready\nold"
+    local.chmod(0o700)
+    assert run_in_container("", f"cat {remote.parent}/{name}/model", USER_ID).stdout == "ready\n"
+
+
+@requires_root
+def test_ancestor_shows_a_view_only_without_a_mount_point_between(asset_paths):
+    local, remote = asset_paths
+    view = local.parent / begin_transaction(create_asset(local / "shot")).name
+    for script in (f"printf new >{view}/model", f"rowan transaction commit {view}"):
+        assert run_in_container(f"mount --bind -o ro {local} {local}", script).returncode == 1
+    (view / "added").write_text("added")
+    commit_transaction(view)
+    assert read_tree(remote / "shot") == {"model": "old", "added": "added"}
+
+
+@requires_root
+def test_commit_does_not_follow_its_directory_into_a_read_only_mount(asset_paths):
+    local, remote = asset_paths
+    view = begin_transaction(create_asset(local / "shot"))
+    (view / "model").write_text("new")
+    library = create_asset(remote.with_name("library"))
+    (remote / "shot").rename(library / "shot")
+    assert "was moved" in commit_transaction(view, check=False).stderr
+    assert read_tree(library / "shot") == {"model": "old"}
+    commit_transaction(library / view.name)
+    assert read_tree(library / "shot") == {"model": "new"}
 
 
 @pytest.mark.parametrize("change", ["move", "remove", "remove-parent"])
@@ -279,8 +308,8 @@ def test_root_without_the_right_to_mount_keeps_its_permissions(asset_paths):
 @requires_root
 def test_capability_that_concerns_no_file_does_not_refuse_a_job(asset_paths):
     skip_under_thread_sanitizer("every process has a second thread, so it cannot create a user namespace")
-    subprocess.run(["setpriv", "--bounding-set", "-all,+sys_nice,+setfcap", ROWAN_BINARY, "transaction", "run", ".", "--",
-                    "touch", "added"], cwd=asset_paths[0], check=True, timeout=120)
+    subprocess.run(["setpriv", "--bounding-set", "-all,+sys_nice,+setfcap", ROWAN_BINARY, "transaction", "run", ".",
+                    "--", "touch", "added"], cwd=asset_paths[0], check=True, timeout=120)
     assert (asset_paths[1] / "added").exists()
 
 

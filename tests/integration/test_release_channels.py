@@ -129,3 +129,24 @@ def test_limited_site_serves_only_its_channels(create_cluster, fuse):
         cluster.mount_release("assets", "--site", "site-0")
     with pytest.raises(CommandError, match='only running site that serves channel "assets"'):
         cluster.run("node", "drain", "site-1")
+
+
+def test_open_release_stays_readable_on_a_site_that_lacks_a_newer_one_with_the_same_file(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 2)
+    cluster.run("volume", "create", "assets")
+    live, content = cluster.mount("assets").path, os.urandom(4 << 20)
+    (live / "texture").write_bytes(content)
+    cluster.run("release", "publish", "assets")
+    root = cluster.mount_release("assets", "--site", "site-0").path
+    with open(root / "releases/1/assets/texture", "rb") as texture:
+        cluster.pause_node("site-1")
+        (live / "other").write_text("new")
+        cluster.run("release", "publish", "assets")
+        assert os.path.sameopenfile(texture.fileno(), newer := os.open(root / "releases/2/assets/texture", os.O_PATH))
+        cluster.kill_nodes(*(name for name in cluster.list_nodes() if name != "site-1"))
+        cluster.resume_node("site-1")
+        try:
+            assert texture.read() == content
+        finally:
+            os.close(newer)
+            cluster.start()

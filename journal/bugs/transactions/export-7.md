@@ -7,8 +7,8 @@
 **Cause.** The kernel does not check a mount's flag for an ioctl, and only `rowan tree` sent the write probe. The view's name worked in
 the writable directory.
 
-**Fix.** Every changing ioctl needs the probe, in `CheckWriteProbe`. A commit is accepted only in the transaction's directory or its
-present parent. See [path authority](../../path-authority.md).
+**Fix.** Every changing ioctl needs the probe, in `CheckWriteProbe`. A commit is accepted only through the present path of the
+transaction's directory. See [path authority](../../path-authority.md).
 
 **Cost.** One more request per call. `rowan transaction` of 0.5 is refused by a newer mount, but a `run` that has begun still ends.
 After its directory has moved, a transaction is committed at the new path.

@@ -7,10 +7,10 @@
 **Cause.** The view's name worked in every directory, and its `.snapshots` showed every snapshot under the permissions of the view's
 base.
 
-**Fix.** A view resolves only in its directory and that directory's parent, and shows no snapshot after its base. See [path
+**Fix.** A view resolves only where the caller can reach its directory, and it shows no snapshot after its base. See [path
 authority](../../path-authority.md).
 
-**Cost.** The name no longer works elsewhere, such as in the root of a Samba share. The first lookup in a directory takes two more
-queries, and a snapshot's lookup in a view one.
+**Cost.** The name no longer works in unrelated directories. Above the parent, each walk costs a query per level. The first lookup in a
+directory takes two more queries, and a snapshot's lookup in a view one.
 
 **Test.** `test_view_does_not_outlast_a_lockout`.

@@ -11,6 +11,3 @@
 **Cost.** None measured.
 
 **Test.** `test_view_works_in_both_of_its_places_beside_renames`.
-
-The script `view_gives_estale_beside_unrelated_rename.sh` uses the name in the view's grandparent. Since [export-9](export-9.md) it
-gets ENOENT there, and no ESTALE. The test shows the same fault between the two places that remain.

@@ -325,6 +325,7 @@ Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) 
       if (leased_) leased_->RecordResponse(view_.volume, request.query.query, *response, is_prefetch);
       co_return std::move(response->answer);
     }
+    RecordFailedAttempt(error);
     if (!co_await attempts.PrepareRetry(error)) co_return error;
   }
 }
@@ -390,7 +391,18 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
     }
     // The host's other reads would wait behind it.
     if (error.cause == ErrorCause::kColdClassDown || IsDataLost(error)) transfer.Release();
+    RecordFailedAttempt(error);
     if (!co_await attempts.PrepareRetry(error)) co_return error;
+  }
+}
+
+// The texts are those of SiteStorage::FindChannels for a view that the site knows, and for one that it does not. Sites
+// of 0.5 send them too, and have no ErrorCause for either.
+void ViewReader::RecordFailedAttempt(const Status& error) {
+  if (error.code != ErrorCode::kUnavailable) return;
+  if (error.message.find(" has not staged snapshot ") != std::string::npos ||
+      error.message.ends_with(" cannot reach the catalog")) {
+    unstaged_time_ = pool_.runtime().Now();
   }
 }
 

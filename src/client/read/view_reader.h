@@ -123,6 +123,9 @@ class ViewReader {
   Task<> ReturnLeases();
 
   View view() const { return view_; }
+  // When a site has last answered that it has yet to stage the view. TimePoint::min() if none has.
+  TimePoint unstaged_time() const { return unstaged_time_; }
+  Duration io_timeout() const { return pool_.options().io_timeout; }
   // The highest version seen. Every request carries it, and a reply below it is rejected (I7).
   Version floor() const { return floor_; }
   // A snapshot has none: it answers at its own version, whatever its session has seen of the live volume.
@@ -152,12 +155,14 @@ class ViewReader {
   bool NeedsRecall(SessionId write_lease_holder) const;
   // The lease that keeps `answer` from being fresh, if there is one.
   std::optional<Recall> FindRecall(const Query& query, const Result<Answer>& answer) const;
+  void RecordFailedAttempt(const Status& error);
   // Checks a reply's version against the floor that its request carried, and raises the floor.
   Status AcceptVersion(Version version, Version request_floor, LeaseClaim claim);
 
   ServerPool& pool_;
   View view_;
   Version floor_;
+  TimePoint unstaged_time_ = TimePoint::min();
   WaitQueue floor_raised_;
   ReadBarrier* barrier_ = nullptr;
   ReadOverlay* overlay_ = nullptr;

@@ -1,4 +1,4 @@
-// The unlisted name of a transaction's view, which a live mount resolves in and beside its directory.
+// The unlisted name of a transaction's view, which a live mount resolves in and above its directory.
 #pragma once
 
 #include <optional>

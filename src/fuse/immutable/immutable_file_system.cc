@@ -24,6 +24,10 @@ struct RetainedNode {
   uint64_t handle_seed = 0;   // Only the root has it.
 };
 
+constexpr Duration kTreeCheckInterval = 100ms;
+// For this long after a site has lacked a tree, a file that is also in others is read from those.
+constexpr Duration kUnstagedTreePenalty = 60s;
+
 ImmutableFileSystem& GetFileSystem(fuse_req_t request) {
   return static_cast<ImmutableFileSystem&>(FuseConnection::FromRequest(request).file_system());
 }
@@ -46,10 +50,18 @@ ImmutableFileSystem::ImmutableFileSystem(FuseConnection& connection, NodeIdTable
 
 template <auto kHandler, typename... Arguments>
 Task<Status> ImmutableFileSystem::RunOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments) {
-  while (true) {
+  for (const TimePoint start_time = runtime().Now();;) {
     const Result<InodeLocation> location = LocateInode(node);
-    const Status status = co_await (this->*kHandler)(request, node, arguments...);
-    if (status.code != ErrorCode::kStale) co_return status;
+    Task<Status> handler = (this->*kHandler)(request, node, arguments...);
+    const bool has_other_trees = location.ok() && FindNode(node) != nullptr && FindNode(node)->readers.size() > 1;
+    std::optional<Status> status;
+    if (has_other_trees) {
+      status = co_await RunUntilTreeIsRefused(std::move(handler), node, location->reader, start_time);
+    } else {
+      status = co_await handler;
+    }
+    if (!status) continue;
+    if (status->code != ErrorCode::kStale) co_return *std::move(status);
     if (location.ok() && RecordStaleTree(node, location->reader)) continue;
     ROWAN_CO_RETURN_IF_ERROR(co_await AddAnotherTree(node));
   }
@@ -60,6 +72,24 @@ void ImmutableFileSystem::StartOnAnyTree(fuse_req_t request, fuse_ino_t node, Ar
   StartHandler(GetFileSystem(request),
                &ImmutableFileSystem::RunOnAnyTree<kHandler, decltype(CopyArgument(arguments))...>, RequestKind::kQuery,
                request, node, arguments...);
+}
+
+Task<std::optional<Status>> ImmutableFileSystem::RunUntilTreeIsRefused(Task<Status> handler, fuse_ino_t node,
+                                                                       std::shared_ptr<ViewReader> tree,
+                                                                       TimePoint start_time) {
+  const TimePoint attempt_time = runtime().Now();
+  std::optional<Status> status;
+  TaskGroup attempt;
+  attempt.Spawn([](Task<Status> task, std::optional<Status>& result) -> Task<> { result = co_await task; }(
+                                                                         std::move(handler), status));
+  while (!status) {
+    co_await JoinWithTimeout(runtime(), attempt, kTreeCheckInterval);
+    if (status || tree->unstaged_time() < attempt_time) continue;
+    if (const Result<InodeLocation> best = LocateInode(node); !best.ok() || best->reader == tree) continue;
+    if (tree->io_timeout() == Duration::zero() || runtime().Now() < start_time + tree->io_timeout()) break;
+    co_return MakeError(ErrorCode::kUnavailable, "no site that answers has staged a release with node {}", node);
+  }
+  co_return status;
 }
 
 bool ImmutableFileSystem::RecordStaleTree(fuse_ino_t node, const std::weak_ptr<ViewReader>& tree) {
@@ -274,8 +304,10 @@ Status ImmutableFileSystem::ReplyAbsent(fuse_req_t request) {
 Result<FileSystem::InodeLocation> ImmutableFileSystem::LocateInode(fuse_ino_t id) {
   const Node* node = FindNode(id);
   if (node == nullptr) return MakeError(ErrorCode::kStale);
+  const TimePoint now = runtime().Now();
   const auto get_priority = [&](const std::shared_ptr<ViewReader>& reader) {
-    return std::tuple(!stale_trees_.contains(reader), GetTreeRank(reader->view()), reader->view());
+    const Duration staged_time = now - std::max(reader->unstaged_time(), now - kUnstagedTreePenalty);
+    return std::tuple(!stale_trees_.contains(reader), staged_time, GetTreeRank(reader->view()), reader->view());
   };
   std::shared_ptr<ViewReader> best;
   for (const auto& known : node->readers) {

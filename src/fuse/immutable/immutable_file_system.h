@@ -119,11 +119,15 @@ class ImmutableFileSystem : public FileSystem, public MountedFileSystem {
   const Attributes* FindFixedAttributes(fuse_ino_t node) const override;
   Task<Result<std::string>> QueryXattr(fuse_ino_t node, std::string name) override;
   Task<Result<std::vector<std::string>>> QueryXattrNames(fuse_ino_t node) override;
-  // Runs `kHandler`, and after kStale repeats it with each of the node's other trees.
+  // Runs `kHandler`, and repeats it with the node's other trees after kStale, or while the sites lack its tree.
   template <auto kHandler, typename... Arguments>
   Task<Status> RunOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
   template <auto kHandler, typename... Arguments>
   static void StartOnAnyTree(fuse_req_t request, fuse_ino_t node, Arguments... arguments);
+  // Runs `handler`, which reads `node` from `tree`. Once a site has refused that tree and the node has a better one, it
+  // cancels `handler`, and returns nullopt unless the I/O timeout has passed since `start_time`.
+  Task<std::optional<Status>> RunUntilTreeIsRefused(Task<Status> handler, fuse_ino_t node,
+                                                    std::shared_ptr<ViewReader> tree, TimePoint start_time);
   // Returns whether `node` has a tree that has not failed with kStale.
   bool RecordStaleTree(fuse_ino_t node, const std::weak_ptr<ViewReader>& tree);
   static bool OwnsReader(const Attributes& attributes);

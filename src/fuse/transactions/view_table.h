@@ -48,6 +48,7 @@ class ViewTable {
     RetainedView state;
     RetainedRecord record;
     TimePoint last_use_time{};
+    InodeId adjacent_parent;  // `state.parent`, if ShowsView has accepted it. Its lookups need no further check.
     std::optional<Attributes> root_attributes;  // The last that a lookup has returned.
     // The entries on the covered path, with the inodes that they had while that led to the view.
     std::map<std::pair<InodeId, std::string>, InodeId> path_entries;

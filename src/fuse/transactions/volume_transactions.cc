@@ -172,6 +172,19 @@ Task<Result<bool>> VolumeTransactions::ShowsView(InodeId directory, TransactionI
   co_return directory == last_directory;
 }
 
+Task<Result<bool>> VolumeTransactions::MaySearchDownTo(fuse_req_t request, InodeId ancestor, InodeId directory) {
+  Caller caller = GetCaller(request);
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(directory, co_await FindParent(directory));
+    if (!directory || directory == ancestor) co_return directory == ancestor;
+    const Result<Attributes> attributes = co_await client_.reader().RunQuery(GetAttributesQuery{directory, true});
+    const Status access = attributes.ok() ? co_await CheckPermissionBits(client_.reader(), caller, *attributes, S_IXOTH)
+                                          : attributes.status();
+    if (IsRetryable(access.code)) co_return access;
+    if (!access.ok()) co_return false;
+  }
+}
+
 Task<Result<TransactionInfo>> VolumeTransactions::FindMountedTransaction(TransactionId id) {
   ROWAN_CO_ASSIGN_OR_RETURN(const TransactionInfo transaction, co_await FindTransaction(client_, id));
   if (mounted_directory_ == kRootInode || FindView(id) != nullptr) co_return transaction;
@@ -209,12 +222,24 @@ Task<Status> VolumeTransactions::RefreshView(TransactionId id) {
 Task<Status> VolumeTransactions::LookUpView(fuse_req_t request, InodeId directory, TransactionId id,
                                             Task<Status> live_lookup, MovedDirectories& moved_directories) {
   const bool is_in_alias = connection_.GetCurrentNode() != GetNodeMap().GetNode(directory);
-  if (const ViewTable::View* const view = FindView(id); view == nullptr || view->state.parent != directory) {
+  const ViewTable::View* const known_view = FindView(id);
+  bool is_adjacent = known_view != nullptr && known_view->adjacent_parent == directory;
+  // Another user's next request fails.
+  const bool keeps_entry =
+      known_view != nullptr && known_view->state.parent == directory && !MayUse(request, known_view->state.user_id);
+  if (!is_adjacent && !keeps_entry) {
     const Result<TransactionInfo> transaction = co_await FindTransaction(client_, id);
     if (transaction.code() == ErrorCode::kNotFound) co_return co_await live_lookup;
     ROWAN_CO_RETURN_IF_ERROR(transaction);
-    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_shown, co_await ShowsView(directory, *transaction));
-    if (!is_shown) co_return co_await live_lookup;
+    ROWAN_CO_ASSIGN_OR_RETURN(is_adjacent, co_await ShowsView(directory, *transaction));
+    if (!is_adjacent) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const bool is_reachable,
+                                co_await MaySearchDownTo(request, directory, RemoveBranchTag(transaction->root)));
+      // Without a descriptor, this succeeds only if the caller has no mount point in this file system.
+      if (!is_reachable || !connection_.inspector().FindSubmounts(fuse_req_ctx(request)->pid, {}).ok()) {
+        co_return co_await live_lookup;
+      }
+    }
   }
   const Status status = co_await RefreshView(id);
   if (status.code == ErrorCode::kNotFound) co_return co_await live_lookup;
@@ -226,6 +251,7 @@ Task<Status> VolumeTransactions::LookUpView(fuse_req_t request, InodeId director
     view.state.parent = directory;
     view.Store();
   }
+  view.adjacent_parent = is_adjacent ? directory : InodeId();
   view.last_use_time = runtime_.Now();
   const Attributes root = *view.root_attributes;
   // The kernel cannot move the view's entry here while any rename between directories runs.
@@ -314,18 +340,28 @@ Task<Status> VolumeTransactions::CheckEndDirectory(fuse_req_t request, OpenDirec
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const TransactionInfo transaction, co_await FindTransaction(client_, id));
   if (!IsOpen(transaction)) co_return Status{};
-  if (FindView(id) == nullptr || FindView(id)->state.parent != directory.inode) {
+  const InodeId original = RemoveBranchTag(transaction.root);
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId parent, co_await FindParent(original));
+  const bool is_commit = call.action == TransactionAction::kCommit;
+  if (directory.inode != original && directory.inode != parent) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_reachable, co_await MaySearchDownTo(request, directory.inode, original));
     ROWAN_CO_ASSIGN_OR_RETURN(const bool is_shown, co_await ShowsView(directory.inode, transaction));
-    if (!is_shown) {
+    if (!is_reachable && !is_shown) {
       co_return MakeError(ErrorCode::kNotFound,
                           "transaction {} is not in this directory; name its view in or beside its own directory", id);
     }
+    // The caller may have no writable path to the directory's present place.
+    if (!is_reachable && is_commit) {
+      co_return MakeError(ErrorCode::kTransactionConflict,
+                          "the directory {:?} of transaction {} was moved or removed; name the view in or beside the "
+                          "moved directory, or copy what you need and abort it",
+                          transaction.path, id);
+    }
   }
-  if (call.action != TransactionAction::kCommit) co_return Status{};
+  if (!is_commit) co_return Status{};
   // It may have begun in another mount namespace.
   ROWAN_CO_ASSIGN_OR_RETURN(const auto submounts, FindSubmounts(request, directory, call));
-  const InodeId original = RemoveBranchTag(transaction.root);
-  if (directory.inode == original) co_return CheckNoSubmount(submounts);
+  if (directory.inode != parent) co_return CheckNoSubmount(submounts);
   for (const std::string& path : submounts) {
     const LookupQuery lookup{directory.inode, path.substr(0, path.find('/'))};
     const Result<Attributes> found = co_await client_.reader().RunQuery(lookup);

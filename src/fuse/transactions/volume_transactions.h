@@ -4,9 +4,9 @@
 // The transaction of a `transaction run` ends with this mount's session, and is aborted once the command's directory
 // handle is released. A failed commit ends both dependencies, so that the changes stay.
 //
-// A caller reaches a view, and ends its transaction, only through the transaction's directory or that directory's
-// parent. So the kernel's checks of the path, such as the modes of its ancestors and bind mounts, apply to the view
-// too.
+// A caller reaches a view, and ends its transaction, through the transaction's directory or that directory's parent. So
+// the kernel's checks of the path, such as the modes of its ancestors and bind mounts, apply to the view too. From a
+// higher ancestor, the mount makes those checks.
 #pragma once
 
 #include "client/transactions/mount_protocol.h"
@@ -67,6 +67,8 @@ class VolumeTransactions {
   Task<Result<bool>> IsInMountedDirectory(InodeId directory);
   // Whether the name of the view of `transaction` is valid in the live `directory`.
   Task<Result<bool>> ShowsView(InodeId directory, TransactionInfo transaction);
+  // Whether `ancestor` is above the parent of the live `directory`, and the caller may search all that lie between.
+  Task<Result<bool>> MaySearchDownTo(fuse_req_t request, InodeId ancestor, InodeId directory);
   // Whether `lookup`, which has returned `found`, is of a symlink on the path of the job of `id` that has changed.
   Task<Result<bool>> IsRetargeted(TransactionId id, LookupQuery lookup, Result<Attributes> found);
   // As FindTransaction, but also kNotFound if its directory is outside the mounted one.
