@@ -241,15 +241,19 @@ def test_exported_mount_buffers_no_write(create_cluster, fuse, network, is_added
             assert (other.path / "scene").read_bytes() == b"answered"
 
 
-def test_probe_commits_no_change_that_a_revert_would_delay(create_cluster, fuse, network):
+def test_probe_commits_nothing_that_a_revert_would_delay(create_cluster, fuse, network):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
     cluster.run("volume", "create", "shots")
     mount = cluster.mount("shots")
     with run_service(cluster, network, mount, "sleep", "infinity") as service:
         path = mount.path / f".rowan-failover-{SHOTS_ADDRESS}"
         change_time = path.stat().st_ctime_ns
-        time.sleep(5)
-        assert path.stat().st_ctime_ns == change_time and service.process.poll() is None
+        time.sleep(3)
+        assert path.stat().st_ctime_ns == change_time
+        # A demoted volume refuses the same mutations that a revert delays.
+        cluster.run("volume", "demote", "shots")
+        time.sleep(3)
+        assert service.process.poll() is None
 
 
 def test_server_does_not_reach_the_directory_beneath_an_unmounted_volume(create_cluster, fuse, network):

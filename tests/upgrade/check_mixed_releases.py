@@ -148,7 +148,9 @@ def test_publish_drains_writers_of_both_releases(old_cluster, old_release, optio
 def test_old_host_cannot_change_a_file_that_a_new_host_has_mapped(create_cluster, old_release):
     cluster = create_cluster(*SMALL_CLUSTER)
     cluster.run("volume", "create", "assets")
-    old_path, new_path = (mount / "index-shm" for mount in mount_with_each_release(cluster, old_release, "assets"))
+    new_path = cluster.mount("assets").path / "index-shm"
+    cluster.command_prefix = old_release
+    old_path = cluster.mount("assets", "--mappable-files", "*.npy").path / "index-shm"
     new_path.write_bytes(bytes(4096))
     with (old_path.open("r+b", buffering=0) as old_file, new_path.open("r+b", buffering=0) as new_file,
           mmap.mmap(new_file.fileno(), 0) as mapping):

@@ -32,12 +32,11 @@ Task<Status> LiveFileSystem::PrepareReplyToNfsServer(Attributes& attributes) {
   co_return Status{};
 }
 
-// No hold or revert delays a NoOperation. It finds an expired session, whose successor reclaims the locks or loses
-// them.
+// It commits nothing, which a revert would delay. The session's renewals find its expiry, and reclaim or lose its
+// locks.
 Task<Status> LiveFileSystem::AnswerFailoverProbe(fuse_req_t request, InodeId lock_file, size_t capacity) {
   failover_record_.Store(true);
   co_await client_.StopBuffering();
-  ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(NoOperation{}));
   if (client_.HasLostLocks(lock_file)) {
     co_return MakeError(ErrorCode::kIoError, "another exporter has locked inode {} since this session expired",
                         lock_file);
