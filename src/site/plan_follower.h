@@ -1,4 +1,5 @@
 // Keeps one SyncSite call open at the catalog: it carries this site's staged releases there, and brings the plan back.
+// The volumes of a release are read once, so the cost of a new plan does not grow with those of the earlier releases.
 #pragma once
 
 #include <functional>
@@ -31,6 +32,8 @@ class PlanFollower {
   }
   // By view, the channels that have it and that this site does not carry.
   const std::map<View, std::vector<std::string>>& excluded_channels() const { return excluded_channels_; }
+  // Grows whenever those change.
+  uint64_t exclusion_change_count() const { return exclusion_change_count_; }
   // Sends the report now, because the staged releases have changed.
   void RequestReport();
   // Succeeds once plan() comes from a read of the catalog that began after this call. kUnavailable within 2 s.
@@ -39,6 +42,13 @@ class PlanFollower {
  private:
   Task<> Run();
   Task<> SyncSite(SyncSiteRequest request, uint64_t refresh_count);
+  // The release of the present plan that `listed` names, or null.
+  const Release* FindKnownRelease(const Release& listed) const;
+  // Puts each release of `plan` that the present plan lacks into `new_releases_`.
+  Task<Status> ReadNewReleases(const SitePlan& plan);
+  void ApplyPlan(SitePlan plan);
+  void AddViews(const Release& release, bool is_excluded);
+  void RemoveViews(const Release& release, bool is_excluded);
 
   NodeContext context_;
   Duration report_interval_;
@@ -46,8 +56,12 @@ class PlanFollower {
   WaitQueue& changed_;
 
   Plan plan_;
-  std::set<View> views_;
+  Plan excluded_releases_;
+  // Read for a plan that has yet to be applied. They outlast an interrupted call.
+  std::map<ReleaseKey, Release> new_releases_;
+  std::multiset<View> views_;  // Once for each release of `plan_`.
   std::map<View, std::vector<std::string>> excluded_channels_;
+  uint64_t exclusion_change_count_ = 0;
   uint64_t digest_ = 0;
 
   bool is_call_running_ = false;

@@ -112,8 +112,8 @@ Status SiteStorage::RefuseUnstagedView(const View& view) {
 
 // The workers cache the results of FindChannels.
 Task<> SiteStorage::MonitorExcludedChannels() {
-  for (std::map<View, std::vector<std::string>> known_channels;; co_await plan_changed_.Wait()) {
-    if (std::exchange(known_channels, follower_.excluded_channels()) != follower_.excluded_channels()) {
+  for (uint64_t known_count = 0;; co_await plan_changed_.Wait()) {
+    if (std::exchange(known_count, follower_.exclusion_change_count()) != follower_.exclusion_change_count()) {
       ++view_change_count_;
     }
   }

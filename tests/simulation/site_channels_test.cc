@@ -54,6 +54,36 @@ class SiteChannelsTest : public ScenarioTest {
   InodeId file_;
 };
 
+TEST_F(SiteChannelsTest, PublishSendsNoVolumesOfEarlierReleases) {
+  constexpr size_t kVolumeCount = 100;
+  constexpr size_t kNameBytes = 60;
+  ASSERT_THAT(SetChannels("site-0", {"cloud-*"}), IsOk());
+  std::vector<std::string> names;
+  for (size_t index = 0; index < kVolumeCount; ++index) {
+    cluster_->CreateVolume(names.emplace_back(fmt::format("{:x>{}}", index, kNameBytes)));
+  }
+  const auto measure_small_publish = [&] {
+    cluster_->RunFor(5s);
+    const auto count_bytes = [&] {
+      return cluster_->GetMetric("rpc_bytes_received_total", "site-0") +
+             cluster_->GetMetric("rpc_bytes_received_total", "site-1");
+    };
+    const uint64_t start_bytes = count_bytes();
+    EXPECT_THAT(cluster_->Publish("cloud-a"), IsOk());
+    return count_bytes() - start_bytes;
+  };
+  const uint64_t first_bytes = measure_small_publish();
+  for (int count = 0; count < 5; ++count) ASSERT_THAT(cluster_->Publish("library", names), IsOk());
+  EXPECT_LT(measure_small_publish(), first_bytes + kVolumeCount * kNameBytes);
+
+  // A site that starts reads them all, also those of the channels that it does not carry.
+  const View view = GetChannel("library").releases.front().release.volumes.back().view;
+  CutPowerAndRestart({"site-0"});
+  ASSERT_THAT(cluster_->Publish("cloud-a"), IsOk());
+  cluster_->RunFor(5s);
+  EXPECT_EQ(QueryAt("site-0", view).code, ErrorCode::kUnavailable);
+}
+
 TEST_F(SiteChannelsTest, LimitedSitesNeitherStageNorDelayOtherChannels) {
   for (const std::string site : {"site-0", "site-1"}) ASSERT_THAT(SetChannels(site, {"cloud-*"}), IsOk());
   // Two of three sites are no majority of the carriers, nor the roots from which the third would pull.

@@ -1,6 +1,7 @@
 #include "catalog/releases/staging_controller.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -10,9 +11,16 @@
 #include "runtime/synchronization.h"
 
 namespace rowan {
+namespace {
+
+// Of one ReadReleases reply, which then has at most about 1 MiB.
+constexpr size_t kMaxReplyVolumeCount = 8192;
+
+}  // namespace
 
 void StagingController::Reset() {
   reports_.clear();
+  summaries_.clear();
   majority_times_.clear();
 }
 
@@ -41,23 +49,57 @@ std::set<NodeId> StagingController::FindStagedSites(const std::vector<NodeId>& s
   return staged_sites;
 }
 
-SitePlan StagingController::BuildPlan(NodeId site) const {
-  SitePlan plan;
+std::vector<NodeId> StagingController::FindSources(NodeId site, const ReleaseKey& release) const {
+  const std::vector<NodeId> live_sites = ListSites(release.channel, /*includes_dead=*/false);
+  return SelectSources(site, live_sites, FindStagedSites(live_sites, release));
+}
+
+// A release never changes, and its creation time tells it from one that a restored cluster has given the same number.
+const StagingController::PlanSummary& StagingController::SummarizePlan(NodeId site) {
+  const LogIndex applied_index = replica_.state_machine().applied_index();
+  const auto [entry, is_new] = summaries_.try_emplace(site);
+  PlanSummary& summary = entry->second;
+  if (!is_new && summary.applied_index == applied_index) return summary;
+  summary = {applied_index};
   for (const auto& [name, channel] : replica_.state().channels) {
     const bool is_carried = CarriesChannel(replica_.state().topology, site, name);
     for (const auto& [number, record] : channel.releases) {
-      if (!is_carried) {
-        plan.excluded_releases.push_back(record.release);
-        continue;
-      }
-      PlannedRelease& planned = plan.releases.emplace_back(PlannedRelease{record.release});
-      if (const ReleaseKey key{name, number}; !IsStaged(site, key)) {
-        const std::vector<NodeId> live_sites = ListSites(name, /*includes_dead=*/false);
-        planned.sources = SelectSources(site, live_sites, FindStagedSites(live_sites, key));
-      }
+      const std::array<uint64_t, 3> identity{number.value(),
+                                             static_cast<uint64_t>(record.release.creation_time.count()), is_carried};
+      summary.digest = ComputeChecksum({reinterpret_cast<const char*>(identity.data()), sizeof(identity)},
+                                       ComputeChecksum(name, summary.digest));
+      if (is_carried && !IsStaged(site, {name, number})) summary.unstaged_releases.push_back({name, number});
     }
   }
-  plan.digest = ComputeChecksum(EncodeToString(plan)) | 1;
+  return summary;
+}
+
+uint64_t StagingController::ComputePlanDigest(NodeId site) {
+  const PlanSummary& summary = SummarizePlan(site);
+  uint64_t digest = summary.digest;
+  for (const ReleaseKey& key : summary.unstaged_releases) {
+    if (const std::vector<NodeId> sources = FindSources(site, key); !sources.empty()) {
+      digest = ComputeChecksum(EncodeToString(std::pair(key, sources)), digest);
+    }
+  }
+  return digest | 1;
+}
+
+SitePlan StagingController::BuildPlan(NodeId site, bool omits_volumes) {
+  SitePlan plan{.digest = ComputePlanDigest(site), .omits_volumes = omits_volumes};
+  for (const auto& [name, channel] : replica_.state().channels) {
+    const bool is_carried = CarriesChannel(replica_.state().topology, site, name);
+    for (const auto& [number, record] : channel.releases) {
+      Release release{name, number, {}, record.release.creation_time};
+      if (!omits_volumes) release.volumes = record.release.volumes;
+      if (!is_carried) {
+        plan.excluded_releases.push_back(std::move(release));
+        continue;
+      }
+      PlannedRelease& planned = plan.releases.emplace_back(PlannedRelease{std::move(release)});
+      if (const ReleaseKey key{name, number}; !IsStaged(site, key)) planned.sources = FindSources(site, key);
+    }
+  }
   return plan;
 }
 
@@ -73,18 +115,36 @@ Task<Result<SitePlan>> StagingController::HandleSyncSite(const PeerIdentity&, Sy
                     std::move(request.incomplete_releases)};
   if (report.staged_releases != reports_[request.site].staged_releases || report.is_disk_unwritable ||
       std::ranges::any_of(report.progress, &StagingProgress::has_corrupt_map)) {
+    summaries_.erase(request.site);
     replica_.changed().NotifyAll();
   }
   reports_[request.site] = std::move(report);
 
   const TimePoint deadline = replica_.GetLongPollDeadline(request.max_wait);
-  while (BuildPlan(request.site).digest == request.known_digest) {
+  while (ComputePlanDigest(request.site) == request.known_digest) {
     if (!co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline)) co_return SitePlan{request.known_digest};
     ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
   }
   // The site drops what the plan omits, so it must not come from a deposed leader.
   ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
-  co_return BuildPlan(request.site);
+  co_return BuildPlan(request.site, request.omits_volumes);
+}
+
+Task<Result<std::vector<Release>>> StagingController::HandleReadReleases(const PeerIdentity&,
+                                                                         ReadReleasesRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  const auto& channels = replica_.state().channels;
+  std::vector<Release> releases;
+  size_t volume_count = 0;
+  for (const ReleaseKey& key : request.releases) {
+    const auto channel = channels.find(key.channel);
+    if (channel == channels.end() || !channel->second.releases.contains(key.number)) {
+      co_return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} is retired", key.number, key.channel);
+    }
+    volume_count += releases.emplace_back(channel->second.releases.at(key.number).release).volumes.size();
+    if (volume_count >= kMaxReplyVolumeCount) break;
+  }
+  co_return releases;
 }
 
 std::vector<SiteReleaseStatus> StagingController::GetSiteStatuses(const ReleaseKey& release) const {

@@ -109,6 +109,7 @@ Task<Result<RaftGroup*>> CatalogService::Start(RaftHost& raft_host, GroupConfig 
   RpcServer& server = state_->replica.context().rpc_server;
   server.Register(&state_->monitor, &NodeMonitor::HandleHeartbeat);
   server.Register(&state_->staging, &StagingController::HandleSyncSite);
+  server.Register(&state_->staging, &StagingController::HandleReadReleases);
   server.Register(&state_->retirement, &RetirementController::HandleReadChannels);
   server.Register(&state_->replica, &CatalogReplica::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleGetStoreFills);

@@ -105,6 +105,7 @@ std::any CatalogStateMachine::Apply(LogIndex index, const Buffer& command) {
     if (recent_changes_.size() > kMaxRecentChanges) recent_changes_.pop_front();
     encoded_topology_ = {};
   }
+  applied_index_ = index;
   is_dirty_ = true;
   on_applied_();
   return outcome;

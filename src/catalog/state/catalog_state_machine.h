@@ -23,6 +23,8 @@ class CatalogStateMachine : public StateMachine {
   void FlushCaches() override;
 
   const CatalogState& state() const { return state_; }
+  // Of the last entry that this object has applied.
+  LogIndex applied_index() const { return applied_index_; }
   // Fills in what brings a node from `known_version` to the current topology. Nothing is encoded more than once.
   void FillTopologyUpdate(LogIndex known_version, HeartbeatResponse& response);
   const Buffer& GetEncodedTopology();
@@ -38,6 +40,7 @@ class CatalogStateMachine : public StateMachine {
   WriteBehindStore& store_;
   std::function<void()> on_applied_;
   CatalogState state_;
+  LogIndex applied_index_;
   bool is_dirty_ = false;
   std::deque<EncodedChange> recent_changes_;
   Buffer encoded_topology_;  // Empty until it is needed.

@@ -47,6 +47,7 @@ struct SitePlan {
   // Those that `releases` omits, because the site does not carry their channels. It drops them too, but must not tell a
   // host that they are retired. Feature version 5.
   std::vector<Release> excluded_releases;
+  bool omits_volumes = false;  // As requested. A catalog of release 0.5 always sends them.
 };
 
 // A long poll that carries the site's state. It returns the plan as soon as its digest differs from `known_digest`, and
@@ -66,8 +67,18 @@ struct SyncSiteRequest {
   bool is_disk_unwritable = false;  // Activation then does not wait for this site.
   // Those of `staged_releases` with payload that did not fit or was evicted. It is only displayed.
   std::vector<ReleaseKey> incomplete_releases;
+  // The plan's releases then have no volumes. The site reads those of each release once, by a ReadReleasesRequest.
+  bool omits_volumes = false;
 
   NodeId GetSender() const { return site; }
+};
+
+// Returns a prefix of `releases` of bounded size, with at least one. kNotFound if one of those has been retired.
+struct ReadReleasesRequest {
+  static constexpr Method kMethod{252, "ReadReleases", Role::kServer};
+  using Response = std::vector<Release>;
+
+  std::vector<ReleaseKey> releases;
 };
 
 // One host session's use of one channel (I14). A host reports every few seconds through any site, and its session
