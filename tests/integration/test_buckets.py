@@ -268,10 +268,11 @@ def test_commands_name_what_is_wrong_with_a_bucket(create_cluster, fuse, server,
     assert_no_secrets(cluster, "another-secret")
 
 
-def create_archived_show(create_cluster, server, tmp_path, contents):
+def create_archived_show(create_cluster, server, tmp_path, contents, url=None):
     """Returns the cluster, its bucket and the class's directory there."""
     cluster, bucket = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0), server.create_bucket()
-    added = cluster.run_json("storage-class", "add", "archive", "--s3", f"http://127.0.0.1:{server.port}/{bucket}",
+    url = url or f"http://127.0.0.1:{server.port}"
+    added = cluster.run_json("storage-class", "add", "archive", "--s3", f"{url}/{bucket}",
                              "--credentials", write_credentials(tmp_path / "credentials"))
     cluster.run("volume", "create", "show")
     writer = cluster.mount("show")
@@ -281,6 +282,16 @@ def create_archived_show(create_cluster, server, tmp_path, contents):
     cluster.run("volume", "set", "show", "--cold-class", "archive", "--cold-after", 0)
     wait_until_archived(cluster)
     return cluster, bucket, added["directory"]
+
+
+def test_replica_without_the_old_objects_is_refused_during_an_outage(create_cluster, fuse, server, proxy, tmp_path):
+    cluster, bucket, prefix = create_archived_show(create_cluster, server, tmp_path, {"plate": b"frames"}, proxy.url)
+    proxy.fault = lambda _: create_error(404, "NoSuchBucket")
+    replica, url = server.create_bucket(), f"http://127.0.0.1:{server.port}"
+    server.send_request("PUT", f"/{replica}/{prefix}owner", body=server.send_request("GET", f"/{bucket}/{prefix}owner"))
+    set_url = ["storage-class", "set", "archive", "--s3"]
+    assert "incomplete copy" in cluster.run(*set_url, f"{url}/{replica}", check=False).stderr
+    cluster.run(*set_url, f"{url}/{bucket}")
 
 
 def test_fsck_lists_only_the_files_in_a_damaged_segment(create_cluster, fuse, server, tmp_path):

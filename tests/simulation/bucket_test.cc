@@ -316,6 +316,17 @@ TEST_F(BucketCopyTest, ClusterThatHasStoppedOnlyAddsObjectsUntilItTakesOver) {
   ExpectContent();
 }
 
+TEST_F(BucketCopyTest, FullBucketCanBeTakenOverAndFreed) {
+  StartAndArchive();
+  bucket_.choose_fault = [](BucketOperation operation, const std::string&) {
+    return BucketFault{.error = operation == kPut ? MakeError(ErrorCode::kNoSpace) : Status()};
+  };
+  CutPowerAndRestart(cluster_->ListNodes());
+  RemoveFiles(2);
+  for (int count = 0; count < 40; ++count) TakeOver();
+  EXPECT_TRUE(WaitUntil([&] { return MeasureBucket() == 0; }));
+}
+
 TEST_F(BucketCopyTest, RollingRestartKeepsTheOwnership) {
   StartAndArchive();
   for (const std::string& name : cluster_->ListNodes()) {

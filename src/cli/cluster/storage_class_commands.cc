@@ -6,6 +6,7 @@
 #include "cli/common/output.h"
 #include "payload/storage_classes.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/shard_admin.h"
 #include "runtime/local_files.h"
 #include "s3/object_format.h"
 #include "s3/s3_settings.h"
@@ -96,6 +97,23 @@ Result<uint64_t> ProbeBucket(AdminClient& admin, const ProbeS3ClassRequest& requ
   return MakeError(token.code(), "the stores cannot use {}: {}", request.storage_class.access.url, token.status());
 }
 
+// Some of the oldest objects that volumes have in the bucket of `group`. A replication rule omits those first.
+Result<std::vector<ObjectId>> SampleBucketObjects(AdminClient& admin, PlacementGroupId group) {
+  constexpr size_t kMaxSampleCount = 64;
+  std::set<ObjectId> objects;
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, admin.CallCatalog(ListVolumesRequest()));
+  for (const VolumeOverview& volume : volumes) {
+    if (!volume.info.cold_policy || objects.size() == kMaxSampleCount) continue;
+    ROWAN_ASSIGN_OR_RETURN(const auto page,
+                           admin.CallVolume(ListVolumeObjectsRequest{volume.info.group, volume.info.id}));
+    const auto found = std::ranges::find_if(page, [&](const ObjectUsage& usage) {
+      return usage.forward && usage.forward->object.placement.group() == group;
+    });
+    if (found != page.end()) objects.insert(found->forward->object);
+  }
+  return std::vector(objects.begin(), objects.end());
+}
+
 // Refuses settings with which the stores cannot put and delete, and a URL of another bucket.
 Status CheckNewAccess(AdminClient& admin, PlacementGroupId group, const S3Class& present, const S3Class& changed,
                       bool takes_over) {
@@ -104,7 +122,9 @@ Status CheckNewAccess(AdminClient& admin, PlacementGroupId group, const S3Class&
   // A take-over replaces a missing marker, but only at the present URL.
   if (is_url_changed || !takes_over || token.code() != ErrorCode::kNotFound) ROWAN_RETURN_IF_ERROR(token);
   const bool compares_buckets = is_url_changed && ProbeBucket(admin, {present}).ok();
+  ProbeS3AccessRequest probe{group, changed.access, compares_buckets};
   if (is_url_changed && !compares_buckets && !takes_over) {
+    ROWAN_ASSIGN_OR_RETURN(probe.required_objects, SampleBucketObjects(admin, group));
     // Without the proof of ownership the stores put objects, but no new token.
     ROWAN_ASSIGN_OR_RETURN(const bool has_proof,
                            admin.runtime().Run(CallS3Proxy(admin, HasOwnershipProofRequest{group}, kProbeTimeout)));
@@ -122,10 +142,15 @@ Status CheckNewAccess(AdminClient& admin, PlacementGroupId group, const S3Class&
     ROWAN_ASSIGN_OR_RETURN(const auto current, FetchS3Class(admin, present.name));
     if (std::ranges::count(current.second.owner_tokens, *token) == 0) return {};
   }
-  const Result<bool> is_same_bucket = admin.runtime().Run(
-      CallS3Proxy(admin, ProbeS3AccessRequest{group, changed.access, compares_buckets}, kProbeTimeout));
+  const Result<bool> is_same_bucket = admin.runtime().Run(CallS3Proxy(admin, probe, kProbeTimeout));
   // Reads must not have to wait for new credentials until the bucket has space.
   if (is_same_bucket.code() == ErrorCode::kNoSpace && !compares_buckets) return {};
+  if (is_same_bucket.code() == ErrorCode::kConflict) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "{} is an incomplete copy of the bucket: {}; if the bucket is lost, pass --take-over and run `rowan fsck`",
+        changed.access.url, is_same_bucket.status());
+  }
   if (!is_same_bucket.ok()) {
     return MakeError(is_same_bucket.code(), "the stores cannot put and delete in {}: {}", changed.access.url,
                      is_same_bucket.status());

@@ -172,7 +172,8 @@ struct ProbeS3AccessRequest {
 
   PlacementGroupId placement_group;
   S3Access access;
-  bool compares_buckets = false;  // Otherwise the response is false.
+  bool compares_buckets = false;           // Otherwise the response is false.
+  std::vector<ObjectId> required_objects;  // kConflict if `access` does not find one of them.
 };
 
 struct HasOwnershipProofRequest {

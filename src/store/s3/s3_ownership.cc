@@ -82,8 +82,14 @@ Task<Status> S3Ownership::RotateToken(uint64_t token) {
 
 Task<Status> S3Ownership::TakeOver(S3Bucket& bucket) {
   ROWAN_CO_RETURN_IF_ERROR(co_await refresh_settings_());
-  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t token, co_await CommitNextToken(bucket_.settings().owner_tokens.back()));
-  ROWAN_CO_RETURN_IF_ERROR(co_await bucket.WriteOwnerToken(token));
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t old_token, co_await bucket.ReadOwnerToken());
+  const bool is_own = IsOwnToken(old_token);
+  // As in RotateToken, failing attempts must not push an own token out of the catalog's list.
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t token,
+                            co_await CommitNextToken(is_own ? old_token : bucket_.settings().owner_tokens.back()));
+  // Only deletions can make space in a full bucket.
+  const Status status = co_await bucket.WriteOwnerToken(token);
+  if (!is_own || status.code != ErrorCode::kNoSpace) ROWAN_CO_RETURN_IF_ERROR(status);
   RecordProof();
   co_return Status();
 }

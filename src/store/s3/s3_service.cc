@@ -279,6 +279,13 @@ Task<Result<bool>> S3Service::HandleProbeAccess(const PeerIdentity& /*peer*/, Pr
   S3Class settings = present.settings();
   settings.access = std::move(request.access);
   S3Bucket changed(context_.runtime, CreateClient(), std::move(settings));
+  for (const ObjectId& object : request.required_objects) {
+    const InspectS3ObjectResponse response = co_await changed.InspectObject(object, /*verifies_content=*/false);
+    ROWAN_CO_RETURN_IF_ERROR(response.status);
+    if (response.copy.state == CopyState::kMissing) {
+      co_return MakeError(ErrorCode::kConflict, "it lacks the object {}", FormatS3Key(changed.settings(), object));
+    }
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const bool is_found,
                             co_await ProbeChanges(changed, request.compares_buckets ? present : changed));
   co_return request.compares_buckets&& is_found;
