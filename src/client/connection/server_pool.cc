@@ -29,7 +29,7 @@ constexpr size_t kMaxUserWindowCount = 4096;
 constexpr Duration kAdviceInterval = 1s;
 // The clients of a failed gateway land unevenly, and so ask more often for a while. They are too few to overshoot.
 constexpr Duration kAdviceIntervalAfterFailover = 200ms;
-constexpr Duration kRebalancingDuration = 5s;
+constexpr Duration kRebalancingDuration = 10s;
 constexpr Duration kAdviceTimeout = 400ms;
 // A client with fewer operations per interval adds too little load to be worth moving.
 constexpr size_t kMinBalancedOperationCount = 8;
