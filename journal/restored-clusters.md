@@ -15,6 +15,7 @@ and hosts outlive the cluster's state, and met its counters again with other con
 | Topology | Its version repeats, so nodes compare its checksum after an outage or an election |
 | Node | Its id repeats, but a peer is checked by name. A disk that is ahead of the catalog stops the recovery, which names that node. |
 | Placement group | It repeats, but is only part of an object id |
+| Inode in a file handle | Its generation has [a stamp of the leader's term](bugs/mounts/handle-after-restore.md) |
 | Inode in a path grant | The grant and the inode come from one backup. Only a resync mixes two histories, and it revokes those grants. |
 
 | Option for objects | Why not |

@@ -4,7 +4,7 @@ import os
 import shutil
 
 from harness import wait_until
-from mirror_support import export_file, get_error, import_file, list_grants, run_mirror
+from mirror_support import export_file, get_error, import_file, list_grants, list_snapshots, recover_volumes, run_mirror
 
 
 def list_backed_up_nodes(cluster):
@@ -43,6 +43,8 @@ def restore_cluster(cluster):
 def test_runbooks_for_backup_and_restore(clusters, fuse):
     primary, standby = clusters
     import_file(primary, "assets:texture", b"before the backup")
+    primary.run("access", "grant", "render", "--volume", "assets")
+    grants = list_grants(primary)
     primary.run("snapshot", "create", "assets", "monday")
     run_mirror(primary, standby)
     back_up_cluster(primary)
@@ -59,9 +61,14 @@ def test_runbooks_for_backup_and_restore(clusters, fuse):
     assert (primary.mount_release("nightly").path / "releases/1/legacy/texture").read_bytes() == b"different"
 
     assert "has been restored from an older backup" in get_error(primary, "mirror", "assets", "--to", standby.config)
-    standby.run("volume", "promote", "assets")
+    recover_volumes(standby, ["assets"])
     standby.run("mirror", "assets", "--to", primary.config, "--resync", "--force")
+    standby.run("volume", "demote", "assets")
+    run_mirror(standby, primary)
+    recover_volumes(primary, ["assets"])
+    run_mirror(primary, standby, "assets", "--resync")
     assert export_file(primary, "assets:texture") == b"only in the mirror"
+    assert list_grants(primary) == grants
 
 
 def test_resync_of_a_restored_volume_redirects_no_path_grant(clusters, fuse):
@@ -83,6 +90,12 @@ def test_resync_of_a_restored_volume_redirects_no_path_grant(clusters, fuse):
     assert "Revoked the grant of vendor" in standby.run(*resync, "--force").stdout
     grants = str(list_grants(primary))
     assert "partner" in grants and "vendor" not in grants
+
+    # The snapshot of the discarded history has /sh020 under the inode number of /unannounced.
+    primary.run("volume", "promote", "assets")
+    primary.run("access", "grant", "director", "--volume", "assets:/unannounced")
+    [name] = [name for name, _ in list_snapshots(primary) if name.startswith("before-resync-")]
+    assert "would lead to another directory" in get_error(primary, "volume", "revert", "assets", name)
 
 
 def test_restored_cluster_names_the_gateway_that_has_kept_its_disk(clusters):

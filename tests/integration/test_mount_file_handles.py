@@ -182,8 +182,7 @@ def test_killed_mount_does_not_make_a_handle_stale(shots_cluster):
     assert result < 0 and error_number != errno.ESTALE
 
 
-@pytest.mark.parametrize("is_release", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="handle-after-restore: a restored cluster gives its lost inode numbers out again", raises=AssertionError))])
+@pytest.mark.parametrize("is_release", [True, False])
 def test_handle_of_a_file_that_a_backup_lacks_is_stale_in_the_restored_cluster(create_cluster, fuse, is_release):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
     cluster.run("volume", "create", "assets")

@@ -21,7 +21,7 @@ class MirrorFieldsTest : public ScenarioTest, public testing::WithParamInterface
     }});
   }
 
-  // Encoded, without the fields whose values are versions or sessions of the volume itself.
+  // Encoded, without the fields whose values are versions or stamps of the volume itself.
   std::map<InodeId, std::string> ReadInodes(const VolumeInfo& info) {
     const Version version = Run(cluster_->CallVolume(CreateSnapshotRequest{info.group, info.id, "compared"}))->version;
     std::map<InodeId, std::string> inodes;
@@ -32,6 +32,7 @@ class MirrorFieldsTest : public ScenarioTest, public testing::WithParamInterface
         if (volume::KeyReader(change.key).ReadRecordKey().kind != volume::RecordKind::kInode) continue;
         volume::Inode inode = *Decode<volume::Inode>(change.value.value_or(""));
         inode.attributes.content_version = inode.map_version = inode.unmap_version = Version();
+        inode.attributes.creation_stamp = 0;
         inodes[inode.id()] = EncodeToString(inode);
       }
       request.cursor = page.next_cursor;

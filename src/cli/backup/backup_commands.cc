@@ -42,6 +42,30 @@ struct RevertArguments {
   }
 };
 
+// A path grant names its directory by the inode number. In a snapshot from before a forced resync, that number can
+// belong to another directory.
+Status CheckPathGrantsKeepDirectories(AdminClient& admin, const VolumeInfo& volume, const std::string& snapshot_name) {
+  for (const Grant& grant : std::vector(admin.topology().grants)) {
+    if (grant.tree_volume != volume.id) continue;
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(volume, ListSnapshotsQuery()));
+    const auto snapshot = std::ranges::find(snapshots, snapshot_name, &SnapshotInfo::name);
+    if (snapshot == snapshots.end()) return {};  // The shard reports it.
+    ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
+    ViewReader reader(*pool, {volume.id, snapshot->version});
+    const GetAttributesQuery query{grant.tree_root};
+    const Result<Attributes> past = admin.runtime().Run(reader.RunQuery(query));
+    const Result<Attributes> live = past.ok() ? admin.RunVolumeQuery(volume, query) : past;
+    if (live.code() == ErrorCode::kStale) continue;
+    ROWAN_RETURN_IF_ERROR(live);
+    if (past->creation_stamp != live->creation_stamp) {
+      return MakeError(ErrorCode::kConflict,
+                       "the grant of {} for {:?} would lead to another directory of snapshot {:?}; revoke it first",
+                       grant.client_name, grant.target_name, snapshot_name);
+    }
+  }
+  return {};
+}
+
 Status RunRevert(const GlobalOptions& options, const RevertArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const std::string name, arguments.snapshot.GetSnapshotName());
   if (name.empty()) {
@@ -50,6 +74,7 @@ Status RunRevert(const GlobalOptions& options, const RevertArguments& arguments)
   }
   ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.snapshot.reference.volume_name));
+  ROWAN_RETURN_IF_ERROR(CheckPathGrantsKeepDirectories(*admin, volume, name));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Revert all of volume {} to snapshot {}?{}", volume.name, name,
                                                   volume.is_block ? " Unmount any file system on it first." : ""),
                                       arguments.is_confirmed));

@@ -109,6 +109,7 @@ void FuseConnection::FinishRequest(uint64_t id, std::span<const iovec> parts) {
   const int error = static_cast<const fuse_out_header*>(parts[0].iov_base)->error;
   if (error == 0 && RepliesWithEntry(request.header.opcode)) {
     auto* const reply = static_cast<fuse_entry_out*>(parts.back().iov_base);
+    file_system_->RecordCreationStamp(reply->nodeid, reply->generation >> 32);  // See MakeEntry.
     reply->generation = static_cast<uint32_t>(reply->generation + file_system_->GetSourceGeneration(reply->nodeid));
   }
   if (!options_.is_read_only) {

@@ -38,6 +38,8 @@ class MountedFileSystem {
   virtual uint32_t GetNodeGeneration(fuse_ino_t /*node*/) { return 0; }
   // Is added to the generation in every reply for `node`, so that no file handle of another source matches it.
   virtual uint32_t GetSourceGeneration(fuse_ino_t /*node*/) { return 0; }
+  // Gets the Attributes::creation_stamp of each reply with an entry, before GetSourceGeneration is asked.
+  virtual void RecordCreationStamp(fuse_ino_t /*node*/, uint32_t /*stamp*/) {}
   // Saves what a successor cannot inherit. The process exits afterwards.
   virtual Task<> PrepareHandover() { co_return; }
 };

@@ -39,6 +39,7 @@ struct stat ConvertToStat(const Attributes& attributes, fuse_ino_t node) {
 
 fuse_entry_param MakeEntry(const Attributes& attributes, fuse_ino_t node, double cache_timeout) {
   return {.ino = node,
+          .generation = uint64_t{attributes.creation_stamp} << 32,  // FuseConnection takes it out of the reply.
           .attr = ConvertToStat(attributes, node),
           .attr_timeout = cache_timeout,
           .entry_timeout = cache_timeout};

@@ -133,7 +133,7 @@ fuse_entry_param MovedDirectories::MakeAliasEntry(NodeMap nodes, InodeId parent,
   if (alias->generation != generation) *alias = {generation, alias->sequence + 1};
   fuse_entry_param entry = MakeEntry(directory, nodes.GetAliasNode(directory.inode, alias->sequence), 0);
   // From Linux 5.14 on, this replaces an inode with the same node id, and fails any later use of that one with EIO.
-  if (!nodes.HasAliasSequence(directory.inode)) entry.generation = generation;
+  if (!nodes.HasAliasSequence(directory.inode)) entry.generation += generation;
   return entry;
 }
 

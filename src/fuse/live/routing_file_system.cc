@@ -316,7 +316,18 @@ uint32_t RoutingFileSystem::GetSourceGeneration(fuse_ino_t node) {
   const VolumeTable::Volume* const volume = node > FUSE_ROOT_ID ? FindVolume(node) : nullptr;
   if (volume == nullptr) return 0;
   const ViewTable::View* const view = volumes_.FindView(node);
-  return volume->state.source_generation + (view != nullptr ? static_cast<uint32_t>(view->state.id.value()) : 0);
+  if (view != nullptr) return volume->state.source_generation + static_cast<uint32_t>(view->state.id.value());
+  const InodeId inode = volume->GetNodeMap().GetInode(node);
+  const std::optional<CreationStamps>& stamps = volume->state.creation_stamps;
+  return volume->state.source_generation +
+         (stamps && inode != volume->state.mounted_directory ? stamps->GetStamp(inode) : 0);
+}
+
+void RoutingFileSystem::RecordCreationStamp(fuse_ino_t node, uint32_t stamp) {
+  VolumeTable::Volume* const volume = node > FUSE_ROOT_ID && !NodeMap::IsViewNode(node) ? FindVolume(node) : nullptr;
+  if (volume == nullptr) return;
+  std::optional<CreationStamps>& stamps = volume->state.creation_stamps;
+  if (stamps && stamps->RecordStamp(volume->GetNodeMap().GetInode(node), stamp)) volume->record.Store(volume->state);
 }
 
 int RoutingFileSystem::CheckTransactionAccess(fuse_req_t request, VolumeTable::Volume& volume, fuse_ino_t node,

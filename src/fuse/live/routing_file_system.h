@@ -23,6 +23,7 @@ class RoutingFileSystem final : public MountedFileSystem {
   MutationJournal* FindMutationJournal(fuse_ino_t node) override;
   uint32_t GetNodeGeneration(fuse_ino_t node) override;
   uint32_t GetSourceGeneration(fuse_ino_t node) override;
+  void RecordCreationStamp(fuse_ino_t node, uint32_t stamp) override;
   Task<> PrepareHandover() override { return volumes_.PrepareHandover(); }
 
   VolumeTable& volumes() { return volumes_; }

@@ -86,7 +86,7 @@ Task<Status> VolumeTable::Start() {
   if (options_.has_all_volumes) {
     sweeps_.Spawn(RunSweeps());
   } else if (volumes_.empty()) {
-    co_return co_await Attach(InsertVolume({.name = client_options_.volume_name}));
+    co_return co_await Attach(InsertVolume({.name = client_options_.volume_name, .creation_stamps = CreationStamps()}));
   }
   co_return Status{};
 }
@@ -129,7 +129,8 @@ Result<VolumeTable::Volume*> VolumeTable::AddVolume(const VolumeInfo& info) {
        .id = info.id,
        .name = info.name,
        .mounted_directory = GetGrantedRoot(info),
-       .source_generation = ComputeSourceGeneration(options_.cluster_id, info.id, GetGrantedRoot(info))});
+       .source_generation = ComputeSourceGeneration(options_.cluster_id, info.id, GetGrantedRoot(info)),
+       .creation_stamps = CreationStamps()});
 }
 
 void VolumeTable::StartTransition(Volume& volume, Task<Status> transition) {

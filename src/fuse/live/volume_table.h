@@ -7,6 +7,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "fuse/live/creation_stamps.h"
 #include "fuse/live/live_file_system.h"
 #include "fuse/transactions/volume_transactions.h"
 
@@ -34,6 +35,8 @@ class VolumeTable {
     uint32_t root_generation = 0;  // In the kernel's sense.
     // As in MountedFileSystem. It stays 0 in a mount that version 0.4 has made, whose kernel has inodes with that.
     uint32_t source_generation = 0;
+    // Absent in a mount that version 0.5 has made, whose kernel has inodes without their stamps.
+    std::optional<CreationStamps> creation_stamps;
   };
 
   struct Volume {

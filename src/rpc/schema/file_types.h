@@ -54,6 +54,9 @@ struct Attributes {
   // If set, that session may have buffered later changes (write_lease.h). ViewReader recalls them before it answers,
   // except for the entries of a DirectoryPage. It means nothing in a snapshot.
   SessionId write_lease_holder;
+  // Tells apart the inodes that get one number when a cluster is restored from a backup (I24). It never changes. It is
+  // 0 if the inode is from before feature version 6, or has arrived in a mirror round.
+  uint32_t creation_stamp = 0;
 
   bool operator==(const Attributes&) const = default;
 };

@@ -148,6 +148,7 @@ class PageBuilder {
   void AddInodeRecord(const Inode& inode) {
     MirroredInode& copy = page_.changes.inodes.emplace_back(inode.attributes, inode.parent, inode.name,
                                                             inode.symlink_target, inode.entry_count);
+    copy.attributes.creation_stamp = 0;  // The mirror has its own, and may be at an earlier feature version.
     copy.mark = FindSnapshotMark(map_, target_, inode);
     page_bytes_ += inode.EstimateHeapBytes();
     if (const Xattrs* xattrs = inode.attributes.has_xattrs ? map_.Find<Xattrs>(target_, inode.id()) : nullptr) {

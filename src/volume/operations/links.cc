@@ -73,6 +73,19 @@ void DropLink(const OperationContext& context, Cached<Inode>& inode) {
   context.SaveChanged(inode, std::move(old_inode));
 }
 
+namespace {
+
+// It changes with the leader, so also at a restore, and with each promotion. So the inodes with one stamp have
+// consecutive numbers, which mounts rely on.
+uint32_t GetCreationStamp(const VolumeHeader& header) {
+  const std::map<Version, Version>& gaps = header.version_history.gaps;
+  if (gaps.empty()) return 0;
+  const InodeId first_own_inode = header.backup.mirror ? header.backup.mirror->first_own_inode : InodeId();
+  return std::max(static_cast<uint32_t>(gaps.rbegin()->first.value() + first_own_inode.value()), 1U);
+}
+
+}  // namespace
+
 Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint32_t mode, uint32_t user_id,
                                uint32_t group_id) {
   if (!GetBranchTag(id)) ++context.volume.header.usage.inode_count;
@@ -85,6 +98,8 @@ Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint
                        .size = S_ISDIR(mode) ? kDirectorySize : 0,
                        .access_time = context.time,
                        .modification_time = context.time};
+  if (context.feature_version >= kFeatureVersion6)
+    inode->attributes.creation_stamp = GetCreationStamp(context.volume.header);
   return inode;
 }
 
