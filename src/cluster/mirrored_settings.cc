@@ -69,7 +69,10 @@ bool HasRestrictedPublisher(const std::vector<Grant>& grants, const Release& rel
 
 MirroredRelease MakeMirroredRelease(const Release& release, uint32_t retention_count) {
   MirroredRelease mirrored{.channel = release.channel, .retention_count = retention_count};
-  for (const ReleasedVolume& volume : release.volumes) mirrored.snapshots[volume.name] = volume.view.snapshot;
+  for (const ReleasedVolume& volume : release.volumes) {
+    mirrored.snapshots[volume.name] = volume.view.snapshot;
+    mirrored.volume_ids[volume.name] = volume.view.volume;
+  }
   return mirrored;
 }
 

@@ -308,3 +308,39 @@ def test_promotion_revokes_no_grant_that_other_volumes_need(clusters):
     run_mirror(primary, standby)
     [comment] = standby.run_json("volume", "promote", "assets")["recovery_commands"]
     assert comment.startswith("#") and comment.endswith("rowan access revoke farm --volume '*'")
+
+
+def test_copy_of_a_partial_release_changes_no_open_file_and_has_its_own_marks(clusters, fuse):
+    primary, standby = clusters
+    live = primary.mount("assets").path
+    for name in ("fix.tx", "work.usd"):
+        (live / name).write_bytes(b"last week")
+    primary.run("release", "publish", "nightly", "assets")
+    for name in ("fix.tx", "work.usd"):
+        (live / name).write_bytes(b"today, version 2")
+    run_mirror(primary, standby)
+    with (standby.mount("assets").path / "work.usd").open("rb", buffering=0) as file:
+        (live / "work.usd").unlink()
+        with (live / "job.log").open("wb", buffering=0) as log:
+            log.write(b"unfinished")
+            primary.run("release", "publish", "nightly", "--only", "assets:fix.tx")
+            run_mirror(primary, standby)
+        assert file.read() == b"today, version 2"
+    commands = standby.run_json("volume", "promote", "assets")["recovery_commands"]
+    [publish] = [shlex.split(command) for command in commands if "release publish" in command]
+    assert "#" not in publish and "--allow-unfinished" not in publish
+    assert export_file(standby, f"{publish[-1]}:work.usd") == b"last week"
+
+
+def test_sparse_file_that_a_revert_restores_uses_as_much_space_in_the_mirror(clusters, fuse):
+    primary, standby = clusters
+    path = primary.mount("assets").path / "sparse"
+    with path.open("wb", buffering=0) as file:
+        for index in range(20):
+            os.pwrite(file.fileno(), b"x" * 100, index * 65536)
+    primary.run("snapshot", "create", "assets", "monday")
+    run_mirror(primary, standby)
+    path.unlink()
+    primary.run("volume", "revert", "assets", "monday")
+    run_mirror(primary, standby)
+    assert show_volume(standby)["used_bytes"] == show_volume(primary)["used_bytes"] == 2000

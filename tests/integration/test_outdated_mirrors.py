@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from harness import wait_until
-from mirror_support import VOLUMES, list_grants, recover_volumes
+from mirror_support import VOLUMES, import_file, list_grants, recover_volumes
 
 
 def switch_clusters(source, target):
@@ -149,3 +149,39 @@ def test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published
     standby.run("volume", "promote", "assets")
     commands = standby.run_json("volume", "promote", "legacy")["recovery_commands"]
     assert commands[0].startswith(f"# This cluster lacks assets@{name}")
+
+
+def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(clusters):
+    primary, standby = clusters
+    primary.run("access", "grant", "vendor", "--volume", "assets", "--write")
+    primary.run("mirror", "assets", "--to", standby.config)
+    primary.run("access", "revoke", "vendor")
+    primary.run("snapshot", "create", "assets", "hourly")
+    import_file(primary, "assets:large", os.urandom(8 << 20))
+    update = primary.spawn("mirror", "assets", "--to", standby.config, "--rate-limit", "32K")
+    wait_until(lambda: "hourly" in standby.run("snapshot", "list", "assets").stdout, "the snapshot has arrived")
+    update.kill()
+    update.wait()
+    recover_volumes(standby, ["assets"])
+    assert list_grants(standby) == []
+
+
+def test_release_is_not_recovered_with_the_mirror_of_a_deleted_namesake(clusters):
+    primary, standby = clusters
+
+    def build_release(content):
+        primary.run("volume", "create", "textures")
+        for volume in ("assets", "textures"):
+            import_file(primary, f"{volume}:asset", content)
+        primary.run("release", "publish", "nightly", "assets", "textures")
+
+    build_release(b"old")
+    primary.run("mirror", "assets", "textures", "--to", standby.config)
+    primary.run("release", "retain", "nightly", 1)
+    primary.run("release", "publish", "nightly", "--drop", "textures")
+    wait_until(lambda: primary.run("volume", "delete", "textures", check=False).returncode == 0, "textures is deleted")
+    build_release(b"new")
+    primary.run("mirror", "assets", "--to", standby.config)
+    commands = standby.run_json("volume", "promote", "assets")["recovery_commands"]
+    [publish] = [command for command in commands if "release publish" in command]
+    assert publish.startswith("# This cluster lacks textures@")

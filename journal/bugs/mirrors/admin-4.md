@@ -10,5 +10,6 @@
 that version also sends each inode that has a quota or earlier links.
 
 **Cost.** That round scans the source's inode records once. Snapshots that the mirror has already taken keep the old records.
+A mirror that was promoted before that round is not repaired. `fsck` names such a volume, but not its files.
 
 **Test.** `MirrorFieldsTest.PromotedRecordsEqualThoseOfTheSource`.

@@ -194,7 +194,7 @@ class RoundCopier {
     const uint64_t end_offset = copied.range.offset + copied.range.length;
     MirrorChanges changes;
     for (uint64_t offset = copied.range.offset; offset < end_offset;) {
-      const FindDataQuery query{copied.inode, {offset, end_offset - offset}};
+      const FindDataQuery query{copied.inode, {offset, end_offset - offset}, /*is_exact=*/true};
       ROWAN_CO_ASSIGN_OR_RETURN(DataRanges found, co_await link_.QuerySource(source_view_, query));
       found.ranges.push_back({found.end_offset, 0});
       for (const ByteRange& data : found.ranges) {
@@ -261,7 +261,7 @@ class RoundCopier {
       const auto [inode, range] = page.sparse_ranges[position.range_index];
       const uint64_t end_offset = range.offset + range.length;
       for (position.offset = std::max(position.offset, range.offset); position.offset < end_offset;) {
-        const FindDataQuery query{inode, {position.offset, end_offset - position.offset}};
+        const FindDataQuery query{inode, {position.offset, end_offset - position.offset}, /*is_exact=*/true};
         ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges found, co_await link_.QuerySource(source_view_, query));
         for (ByteRange data : found.ranges) {
           while (data.length > 0) {

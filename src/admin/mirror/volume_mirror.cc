@@ -152,9 +152,17 @@ class MirrorUpdate {
     co_return target;
   }
 
+  // Waits for the revert of FinishMirrorRound::discards_changes.
+  Task<Result<BackupStatus>> ReadTargetStatus() {
+    for (Backoff backoff(link_.runtime(), 5ms, 200ms);; co_await backoff.Wait()) {
+      ROWAN_CO_ASSIGN_OR_RETURN(BackupStatus status,
+                                co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id}));
+      if (!status.is_reverting || !status.mirror || status.mirror->is_promoted) co_return status;
+    }
+  }
+
   Task<Status> ReadMirrorStatus() {
-    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
-                              co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id}));
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status, co_await ReadTargetStatus());
     if (!status.mirror || status.mirror->source_volume != source_.id) {
       co_return MakeError(ErrorCode::kNotPermitted,
                           "the target cluster already has a volume {:?}, which is not a mirror of this one",
@@ -360,7 +368,12 @@ class MirrorUpdate {
                          status_.lost_offsets,
                          status_.lost_ranges,
                          /*resends_extended_inodes=*/sends_all_fields && lacks_fields};
-    const RoundOutcome outcome = co_await CopyRound(link_, plan, *writer_, progress_);
+    // Lost data must be copied again, so that round returns through the source.
+    const bool discards_changes = writer_->feature_version() >= kFeatureVersion6 && version == base &&
+                                  status_.round_staged_version && !status_.round_min_finish_version &&
+                                  status_.lost_offsets.empty() && status_.lost_ranges.empty();
+    RoundOutcome outcome;
+    if (!discards_changes) outcome = co_await CopyRound(link_, plan, *writer_, progress_);
     unreadable_range_ = outcome.unreadable_range;
     ROWAN_CO_RETURN_IF_ERROR(outcome.status);
     // An earlier release may have begun a round to a composite version.
@@ -371,7 +384,9 @@ class MirrorUpdate {
     }
     UpdateMirrorRequest request{target_.group, target_.id, status_.epoch};
     ROWAN_CO_ASSIGN_OR_RETURN(FinishMirrorRound step, co_await MakeFinishStep(version, is_last));
-    step.has_all_inode_fields = sends_all_fields;
+    const bool has_all_inode_fields = sends_all_fields && !(discards_changes && lacks_fields);
+    step.has_all_inode_fields = has_all_inode_fields;
+    step.discards_changes = discards_changes;
     step.recovered_files = outcome.recovered_files;
     step.recovered_ranges = outcome.recovered_ranges;
     request.step = std::move(step);
@@ -386,7 +401,8 @@ class MirrorUpdate {
                .epoch = status_.epoch + 1,
                .lost_offsets = outcome.lost_offsets,
                .lost_ranges = outcome.lost_ranges,
-               .has_all_inode_fields = sends_all_fields};
+               .has_all_inode_fields = has_all_inode_fields};
+    if (discards_changes) ROWAN_CO_RETURN_IF_ERROR(co_await ReadTargetStatus());
     co_return co_await DeleteHiddenSnapshotsIfPassed(base);
   }
 
@@ -421,8 +437,13 @@ class MirrorUpdate {
          ++entry) {
       std::ranges::copy(entry->second.mirrored_snapshots, std::back_inserter(step.snapshots));
     }
-    if (is_last && writer_->feature_version() >= kFeatureVersion5) {
+    if (writer_->feature_version() >= kFeatureVersion6) {
+      // With each round, so that a promotion after an interrupted update has no settings older than its content.
       step.settings = settings_;
+    } else if (is_last && writer_->feature_version() >= kFeatureVersion5) {
+      for (MirroredSetting& setting : step.settings.emplace(settings_).entries) {
+        if (auto* release = std::get_if<MirroredRelease>(&setting)) release->volume_ids.clear();
+      }
     } else if (is_last) {
       step.recovery_commands = ConvertToRecoveryCommands(source_.name, settings_);
     }

@@ -16,9 +16,10 @@ struct ReleaseCopy {
 };
 
 // The snapshot `name`, if it is the copy of the source's `source_version`. Any other snapshot may have that name: one
-// that was taken of the mirror, or one of a volume that is no mirror.
+// that was taken of the mirror, or one of a volume that is no mirror of `source_volume`. That is VolumeId() in the
+// settings of an earlier feature version.
 Result<std::optional<View>> FindCopy(AdminClient& admin, const std::string& volume_name, const std::string& name,
-                                     Version source_version) {
+                                     VolumeId source_volume, Version source_version) {
   const Result<VolumeInfo> volume = admin.FindVolume(volume_name);
   if (volume.code() == ErrorCode::kNotFound) return std::optional<View>();
   ROWAN_RETURN_IF_ERROR(volume);
@@ -26,6 +27,7 @@ Result<std::optional<View>> FindCopy(AdminClient& admin, const std::string& volu
   const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
   if (snapshot == snapshots.end()) return std::optional<View>();
   ROWAN_ASSIGN_OR_RETURN(BackupStatus status, admin.CallVolume(GetBackupStatusRequest{volume->group, volume->id}));
+  if (source_volume && (!status.mirror || status.mirror->source_volume != source_volume)) return std::optional<View>();
   // A leader of release 0.4 lists only one copy of each version.
   const bool is_copy =
       status.snapshot_sources[name] == source_version || status.copied_versions[source_version] == snapshot->version;
@@ -36,7 +38,9 @@ Result<ReleaseCopy> InspectCopy(AdminClient& admin, const MirroredRelease& relea
   ReleaseCopy copy;
   for (const auto& [volume_name, version] : release.snapshots) {
     const std::string name = MakeMirroredReleaseName(release.channel, version);
-    ROWAN_ASSIGN_OR_RETURN(const std::optional<View> view, FindCopy(admin, volume_name, name, version));
+    const auto id = release.volume_ids.find(volume_name);
+    const VolumeId source_volume = id != release.volume_ids.end() ? id->second : VolumeId();
+    ROWAN_ASSIGN_OR_RETURN(const std::optional<View> view, FindCopy(admin, volume_name, name, source_volume, version));
     if (!view) {
       copy.missing_snapshot = fmt::format("{}@{}", volume_name, name);
       continue;

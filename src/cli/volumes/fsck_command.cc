@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "payload/storage_classes.h"
+#include "rpc/schema/backup.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/map_check.h"
@@ -155,6 +156,20 @@ Result<VolumeCheckReport> CheckObjects(AdminClient& admin, ObjectChecker& checke
   }
 }
 
+// It does not fail the check, because no data is lost, and nothing can tell whether a promoted volume lacks anything.
+void ReportIncompleteMirror(AdminClient& admin, const VolumeInfo& volume, FsckReport& report) {
+  if (!admin.topology().HasFeatureVersion(kFeatureVersion6)) return;
+  const Result<BackupStatus> status = admin.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
+  const MirrorStatus mirror = status.ok() ? status->mirror.value_or(MirrorStatus()) : MirrorStatus();
+  if (!mirror.source_version || mirror.has_all_inode_fields) return;
+  report.problems.push_back(fmt::format(
+      "Volume {:?} was mirrored before feature version 6, and may lack directory quotas and the earlier names of hard "
+      "links; {}",
+      volume.name,
+      mirror.is_promoted ? "set those quotas again, and link again each file that a path grant refuses"
+                         : "run `rowan mirror` once its source has that version too"));
+}
+
 // `readers` are the selected volumes that may use the objects of `volume`: itself, and its clones of any generation.
 void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume,
                  const std::vector<VolumeInfo>& readers, bool repairs_totals, FsckReport& report) {
@@ -171,6 +186,7 @@ void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& v
     if (!result.ok()) return;
   }
   report.AddVolume(volume.name, *result);
+  ReportIncompleteMirror(admin, volume, report);
   if (result->lost_objects.empty()) return;
   for (const VolumeInfo& reader : readers) {
     const Status status = ListAffectedFiles(admin, reader, result->lost_objects, report.affected_files);

@@ -150,8 +150,11 @@ struct FinishMirrorRound {
   // version 4.
   std::vector<InodeId> recovered_files;
   std::vector<FileRange> recovered_ranges;   // Likewise, of MirrorStatus::lost_ranges. Feature version 4.
-  std::optional<MirroredSettings> settings;  // Used if `is_last_round`. Feature version 5.
+  std::optional<MirroredSettings> settings;  // Used if `is_last_round`, and from feature version 6 always.
   bool has_all_inode_fields = false;         // As in MirrorStatus. Feature version 6.
+  // For a round that has gone back and ends with the version that the mirror shows. In place of the changes up to that
+  // version, a revert undoes the staged ones: see BackupStatus::is_reverting. Feature version 6.
+  bool discards_changes = false;
 };
 
 // Records that the source has lost data of a file, which then need not arrive. Each round that finishes leaves that

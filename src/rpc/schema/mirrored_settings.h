@@ -20,6 +20,10 @@ struct MirroredRelease {
   std::map<std::string, Version> snapshots;  // The source's versions, by volume name.
   uint32_t retention_count = 0;
 
+  static constexpr size_t kBaseFieldCount = 3;
+  // The source's, by name, because a volume that is created again has the same name. Feature version 6.
+  std::map<std::string, VolumeId> volume_ids;
+
   bool operator==(const MirroredRelease&) const = default;
 };
 

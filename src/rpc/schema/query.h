@@ -169,6 +169,9 @@ struct FindDataQuery {
   InodeId inode;
   ByteRange range;
 
+  static constexpr size_t kBaseFieldCount = 2;
+  bool is_exact = false;  // Otherwise, and at a server of release 0.5, the ranges are whole blocks.
+
   QueryProperties GetProperties() const {
     return {inode, RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kFlushed, kLargeAnswerCost};
   }

@@ -52,6 +52,7 @@ Cached<Inode>& LoadOrCreateInode(const OperationContext& context, InodeId id) {
     // Gateways may have cached the extents that this inode number had before it was freed.
     inode->map_version = inode->unmap_version = header.version;
     inode->anonymous_version = Version();
+    attributes.creation_stamp = 0;  // After a forced resync it may be another file.
   }
   return inode;
 }
@@ -68,6 +69,7 @@ void ApplyInode(const OperationContext& context, const MirroredInode& source) {
   const Attributes previous = std::exchange(inode->attributes, source.attributes);
   inode->attributes.allocated_bytes = previous.allocated_bytes;
   inode->attributes.content_version = previous.content_version;
+  inode->attributes.creation_stamp = previous.creation_stamp;
   // If the source has lost its record, the mirror keeps its own.
   const bool lacks_xattrs = source.lacks_records && source.attributes.has_xattrs && source.xattrs.empty();
   inode->attributes.has_xattrs = lacks_xattrs || !source.xattrs.empty();
@@ -248,9 +250,16 @@ void KeepPassedVersion(const OperationContext& context, const Mirror& mirror, Mi
     return;
   }
   round.passed_source_version = round.source_version;
+  if (context.feature_version < kFeatureVersion6) {
+    round.passed_snapshot = SnapshotLiveRecords(context);
+    return;
+  }
+  // With a visible snapshot, the new one would get that one's unfinished marks instead of the staged ones.
+  BackupState& backup = context.volume.header.backup;
+  const Version visible_snapshot = std::exchange(backup.visible_snapshot, Version());
   round.passed_snapshot = SnapshotLiveRecords(context);
-  if (context.feature_version < kFeatureVersion6) return;
-  std::set<Version>& versions = context.volume.header.backup.passed_snapshots;
+  backup.visible_snapshot = visible_snapshot;
+  std::set<Version>& versions = backup.passed_snapshots;
   std::erase_if(versions, [&](Version version) { return !context.volume.map.history().HasSnapshot(version); });
   versions.insert(round.passed_snapshot);
 }
@@ -264,6 +273,9 @@ Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoc
   if (epoch != mirror.epoch + 1) {
     const bool is_retry = epoch == mirror.epoch && round && round->session == step.session;
     return is_retry ? Status() : MakeSupersededError(mirror, epoch);
+  }
+  if (context.feature_version >= kFeatureVersion6 && context.volume.header.backup.revert) {
+    return MakeError(ErrorCode::kConflict, "the mirror is still undoing the changes of its previous round");
   }
   if (VolumeHeader& header = context.volume.header;
       context.feature_version >= kFeatureVersion6 && !header.backup.first_tracked_version) {
@@ -313,7 +325,8 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
     return MakeError(ErrorCode::kConflict, "the round has data of version {}, so it cannot finish with version {}",
                      round.min_finish_version, round.source_version);
   }
-  if (round.source_version < mirror.source_version) {
+  if (round.source_version < mirror.source_version ||
+      (step.discards_changes && round.source_version != mirror.source_version)) {
     return MakeError(ErrorCode::kConflict, "the mirror shows version {}, so a round cannot finish with version {}",
                      mirror.source_version, round.source_version);
   }
@@ -329,12 +342,20 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   ++mirror.epoch;
   volume.header.usage.quota_bytes = step.quota_bytes;
   volume.header.last_inode = std::max(volume.header.last_inode, step.last_inode);
-  ReplaceImportMarks(volume, step.unfinished_imports);
-  PublishStagedChanges(context);
+  if (step.discards_changes) {
+    // Only a revert gives its content back to an unlinked file that the round has linked, and that a host may have
+    // open.
+    BeginDiscardingStagedChanges(context);
+  } else {
+    ReplaceImportMarks(volume, step.unfinished_imports);
+    PublishStagedChanges(context);
+  }
   if (context.feature_version >= kFeatureVersion5) {
     volume.header.transactions.last_mirrored_version = volume.header.version;
   }
-  if (step.is_last_round) SaveMirroredSettings(volume, step);
+  if (step.is_last_round || (step.settings && context.feature_version >= kFeatureVersion6)) {
+    SaveMirroredSettings(volume, step);
+  }
   std::vector<std::string> skipped_names = UpdateMirroredSnapshots(context, round, step);
   ReleasePassedVersion(volume, round);
   return skipped_names;

@@ -270,8 +270,9 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
                                     {RecordKind::kChunk, query.inode, (answer.end_offset - 1) / kChunkBytes + 1},
                                     GetSnapshot(query.inode), kMaxFindDataChunks);
   if (page.next_key) answer.end_offset = page.next_key->index * kChunkBytes;
+  const auto expand = [&](const ByteRange& bytes) { return query.is_exact ? bytes : ExpandToHoleBlocks(bytes); };
   // A byte outside `range` can make the block at either end of it a data block.
-  const ByteRange searched_range = ClipToFile(ExpandToHoleBlocks(range), *file);
+  const ByteRange searched_range = ClipToFile(expand(range), *file);
   size_t extent_count = 0;
   for (const Record& record : page.records) {
     if (extent_count >= kMaxFindDataExtents) {
@@ -282,7 +283,7 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
     if (chunk == nullptr) continue;
     VisitExtents(map_.lineage(), *chunk, record.key.index, searched_range, [&](const Extent& extent) {
       ++extent_count;
-      const ByteRange blocks = ExpandToHoleBlocks({extent.file_offset, extent.source.length});
+      const ByteRange blocks = expand({extent.file_offset, extent.source.length});
       const uint64_t begin = std::max(blocks.offset, range.offset);
       const uint64_t end = std::min(blocks.offset + blocks.length, range.offset + range.length);
       if (answer.ranges.empty() || answer.ranges.back().offset + answer.ranges.back().length < begin) {
