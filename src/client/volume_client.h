@@ -17,6 +17,8 @@
 
 namespace rowan {
 
+struct BufferingGate;
+
 struct VolumeClientOptions {
   std::string volume_name;
   // If set, the client reads that snapshot and cannot write. Its session pins the snapshot against deletion.
@@ -32,6 +34,8 @@ struct VolumeClientOptions {
   // many times faster. It is off by default because a change that has returned is then saved only after Flush. Turn it
   // on for programs that expect no more of a local disk (journal/write-leases.md).
   bool uses_write_back = false;
+  // If set, changes are buffered only while it is open. It must outlive the client.
+  BufferingGate* buffering_gate = nullptr;
   // Also lets reads without a lease use any of the TransferPaths, which multiplies the throughput of a deep queue. It
   // is off for mounts, which get leases only through their own gateway, and on for block devices
   // (journal/transfer-threads.md).

@@ -232,7 +232,7 @@ def test_exported_mount_buffers_no_write(create_cluster, fuse, network, is_added
     mount, other = cluster.mount("shots", *["--write-back"] * (not is_added_later)), cluster.mount("shots")
     with run_service(cluster, network, mount, "sleep", "infinity"), contextlib.ExitStack() as stack:
         if is_added_later:
-            mount.arguments.insert(1, "--write-back")
+            mount.arguments += ["--write-back", "--allow-unsafe-sync"]
             mount.start()
         stack.enter_context(contextlib.suppress(OSError))
         file = stack.enter_context(open(mount.path / "scene", "wb", buffering=0))

@@ -49,28 +49,6 @@ def test_position_of_the_first_append_after_fcntl_follows_another_host(mounts):
         assert file.tell() == 10
 
 
-@pytest.mark.xfail(reason="KB4: before FUSE 7.47, syncfs saves buffered writes only on a block mount",
-                   raises=AssertionError, strict=False)
-def test_syncfs_saves_buffered_writes_after_a_takeover(shots_cluster):
-    """Only a kernel that forwards syncfs passes, or a run in which the gateway's pause has ended the buffering."""
-    writer = shots_cluster.mount("shots", "--gateway", "gateway-0", "--no-failover", "--io-timeout", 2)
-    writer.arguments.append("--write-back")
-    writer.start()
-    descriptor = os.open(writer.path / "frame", os.O_WRONLY | os.O_CREAT)
-    os.write(descriptor, b"saved")
-    os.fsync(descriptor)
-    shots_cluster.pause_node("gateway-0")
-    try:
-        os.write(descriptor, b"buffered")
-        has_succeeded = ctypes.CDLL(None).syncfs(descriptor) == 0
-    except OSError:
-        has_succeeded = False
-    finally:
-        shots_cluster.resume_node("gateway-0")
-    ctypes.CDLL(None).close(descriptor)
-    assert not has_succeeded
-
-
 @requires_root
 @pytest.mark.xfail(reason="KB17: before Linux 6.13, a large asynchronous write is several commits",
                    raises=AssertionError, strict=False)

@@ -1,5 +1,6 @@
-"""`syncfs` on a write-back mount, and the end of the block mount that it needs."""
+"""`sync` and `syncfs` on a write-back mount, and the end of the block mount that they need."""
 
+import concurrent.futures
 import contextlib
 import ctypes
 import errno
@@ -14,18 +15,16 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import CommandError, wait_until
+from harness.cluster import can_create_block_mounts
 from harness.processes import find_pid_file_owner
 from mount_support import expect_errno, run, start_python
 
-INITIAL_MOUNT_NAMESPACE_INODE = 0xEFFFFFF8
 FUSE_DESTROY = 38
 SYS_PIDFD_GETFD = 438
 
-pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0 or tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (6, 18)
-    or os.stat("/proc/self/ns/mnt").st_ino != INITIAL_MOUNT_NAMESPACE_INODE or not os.path.exists("/dev/loop-control"),
-    reason="a block mount needs Linux 6.18, root, the initial mount namespace and loop devices")
+pytestmark = pytest.mark.skipif(not can_create_block_mounts(),
+                                reason="a block mount needs root, the initial mount namespace and loop devices")
 
 
 @pytest.fixture
@@ -45,9 +44,42 @@ def read_mount_column(path, column):
                capture_output=True, text=True).stdout.strip()
 
 
+@contextlib.contextmanager
+def write_in_outage(cluster, mount):
+    """Yields a descriptor whose write of b"buffered" has returned while the only gateway is paused."""
+    descriptor = os.open(mount.path / "frame", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+    cluster.pause_node("gateway-0")
+    try:
+        os.write(descriptor, b"buffered")
+        yield descriptor
+    finally:
+        cluster.resume_node("gateway-0")
+        ctypes.CDLL(None).close(descriptor)
+
+
+def start_waiting_sync(executor, function, *arguments):
+    """Returns the future of a call that has not returned for 2 s. A process would flush the files that it inherits."""
+    future = executor.submit(function, *arguments)
+    assert not concurrent.futures.wait([future], timeout=2).done
+    return future
+
+
+def count_kernel_write_errors():
+    """Returns 0 outside a guest, where other tests cause such errors."""
+    is_guest = "ROWAN_IS_GUEST" in os.environ
+    return run("dmesg", capture_output=True, text=True).stdout.count("I/O error") if is_guest else 0
+
+
+def get_disk_sequence_path(mount):
+    return Path("/sys/dev/block") / read_mount_column(mount.path, "MAJ:MIN") / "diskseq"
+
+
+@pytest.mark.old_kernel
 def test_synced_writes_survive_a_crash_of_the_mount(cluster):
     mount = cluster.mount("shots", "--write-back")
-    for content in (b"before a restart", b"after a restart"):
+    for content in (b"before a restart", b"after a restart", b"after a takeover"):
+        if content == b"after a takeover":
+            mount.start()
         with open(mount.path / "frame", "wb", buffering=0) as file:
             file.write(content)
             sync_file_system(file.fileno())
@@ -55,19 +87,88 @@ def test_synced_writes_survive_a_crash_of_the_mount(cluster):
             assert (mount.path / "frame").read_bytes() == content
 
 
+@pytest.mark.old_kernel
 def test_syncfs_fails_if_it_cannot_save_buffered_writes(cluster):
     mount = cluster.mount("shots", "--write-back", "--io-timeout", 2)
-    descriptor = os.open(mount.path / "frame", os.O_WRONLY | os.O_CREAT)
-    cluster.pause_node("gateway-0")
-    try:
-        os.write(descriptor, b"buffered")
-        with expect_errno(errno.EIO):
-            sync_file_system(descriptor)
-    finally:
+    root = os.open(mount.path, os.O_RDONLY)
+    for restart in (mount.start, mount.kill_server, None):
+        with write_in_outage(cluster, mount):
+            for _ in range(2):
+                with expect_errno(errno.EIO):
+                    sync_file_system(root)
+        (mount.path / "frame").write_bytes(b"saved")
+        sync_file_system(root)
+        if restart:
+            restart()
+    os.close(root)
+
+
+@pytest.mark.old_kernel
+@pytest.mark.guest_only  # Elsewhere `sync` would wait for the mounts of other tests.
+def test_sync_waits_for_buffered_writes_which_survive_their_host(cluster):
+    mount = cluster.mount("shots", "--write-back", "--io-timeout", 0)
+    with concurrent.futures.ThreadPoolExecutor() as executor, write_in_outage(cluster, mount):
+        sync = start_waiting_sync(executor, os.sync)
         cluster.resume_node("gateway-0")
-        ctypes.CDLL(None).close(descriptor)
+        sync.result(60)
+        mount.stop(signal.SIGKILL)
+    assert (cluster.mount("shots").path / "frame").read_bytes() == b"buffered"
 
 
+@pytest.mark.old_kernel
+@pytest.mark.guest_only
+def test_waiting_sync_ends_with_a_killed_mount(cluster):
+    mount = cluster.mount("shots", "--write-back", "--io-timeout", 0)
+    sequence_path = get_disk_sequence_path(mount)
+    sequence_number = sequence_path.read_text()
+    with concurrent.futures.ThreadPoolExecutor() as executor, write_in_outage(cluster, mount) as descriptor:
+        sync = start_waiting_sync(executor, os.sync)
+        syncfs = start_waiting_sync(executor, sync_file_system, descriptor)
+        for pid in (mount.find_supervisor_pid(), mount.get_pid()):
+            os.kill(pid, signal.SIGKILL)
+        sync.result(60)
+        assert isinstance(syncfs.exception(60), OSError)
+    run("umount", "--no-canonicalize", mount.path, timeout=60)
+    wait_until(lambda: sequence_path.read_text() != sequence_number, "the loop device is detached")
+
+
+@pytest.mark.old_kernel
+def test_successor_answers_a_waiting_syncfs(cluster):
+    mount = cluster.mount("shots", "--write-back", "--io-timeout", 0)
+    with concurrent.futures.ThreadPoolExecutor() as executor, write_in_outage(cluster, mount) as descriptor:
+        syncfs = start_waiting_sync(executor, sync_file_system, descriptor)
+        mount.kill_server()
+        assert not concurrent.futures.wait([syncfs], timeout=2).done
+        # The gateway may still commit the predecessor's write.
+        cluster.resume_node("gateway-0")
+        error = syncfs.exception(120)
+    assert (error and error.errno, (mount.path / "frame").read_bytes()) in [(None, b"buffered"), (errno.EIO, b"")]
+
+
+@pytest.mark.old_kernel
+def test_mount_that_receives_no_sync_buffers_only_on_request(cluster):
+    """A takeover cannot change the type of a mount. A kernel with FUSE_HAS_SYNCFS needs no block mount."""
+    mount = cluster.mount("shots", "--io-timeout", 2)
+    mount.arguments.append("--write-back")
+    mount.start()
+    descriptor = None
+    with expect_errno(errno.EIO), write_in_outage(cluster, mount) as descriptor:
+        sync_file_system(descriptor)
+    assert descriptor is not None or "add --allow-unsafe-sync" in (mount.state_directory / "log").read_text()
+
+    mount.arguments.append("--allow-unsafe-sync")
+    mount.start()
+    with write_in_outage(cluster, mount):
+        pass
+    assert (mount.path / "frame").read_bytes() == b"buffered"
+
+
+def test_unsafe_sync_needs_write_back(cluster):
+    with pytest.raises(CommandError, match="--allow-unsafe-sync needs --write-back"):
+        cluster.mount("shots", "--allow-unsafe-sync")
+
+
+@pytest.mark.old_kernel
 def test_block_mount_keeps_its_source_name_and_read_ahead(cluster):
     (cluster.mount("shots").path / "a/b").mkdir(parents=True)
     for source in ("shots", "shots:/a/b", "shots:a/b/"):
@@ -79,12 +180,14 @@ def test_block_mount_keeps_its_source_name_and_read_ahead(cluster):
         assert Path(f"/sys/class/bdi/{device}-fuseblk/read_ahead_kb").read_text() == "1024\n"
 
 
+@pytest.mark.old_kernel
 @pytest.mark.parametrize("ending", ["umount", "sigterm", "sigkill", "outage"])
 def test_block_mount_ends_and_frees_its_device(cluster, ending):
     mount = cluster.mount("shots", "--write-back", "--io-timeout", 0)
     (mount.path / "frame").write_text("content")
-    device = Path("/sys/dev/block") / read_mount_column(mount.path, "MAJ:MIN")
-    sequence_number = (device / "diskseq").read_text()
+    sequence_path = get_disk_sequence_path(mount)
+    sequence_number = sequence_path.read_text()
+    error_count = count_kernel_write_errors()
     if ending == "outage":
         cluster.kill_nodes("gateway-0")
         mount.kill_server()
@@ -93,8 +196,9 @@ def test_block_mount_ends_and_frees_its_device(cluster, ending):
     else:
         mount.stop(signal.SIGTERM if ending == "sigterm" else signal.SIGKILL)
     mount.path.rmdir()  # Detaches the copies in other tests' mount namespaces.
-    wait_until(lambda: (device / "diskseq").read_text() != sequence_number, "the loop device is detached")
+    wait_until(lambda: sequence_path.read_text() != sequence_number, "the loop device is detached")
     wait_until(lambda: find_pid_file_owner(mount.pid_file) is None, "the server has exited")
+    assert ending == "sigkill" or count_kernel_write_errors() == error_count
 
 
 def unmount_on_main_thread(process_id, path):
@@ -150,6 +254,7 @@ def unmount_on_main_thread(process_id, path):
         call_ptrace(detach)
 
 
+@pytest.mark.old_kernel
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the test sets the registers of x86-64")
 def test_serving_thread_can_drop_the_last_reference_to_its_mount(cluster):
     """After `umount -l`, a read of /proc can drop it. The injected call does so without a race."""

@@ -18,7 +18,8 @@ from mount_support import expect_errno, requires_root, run
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 KERNEL_PACKAGE = os.environ.get("ROWAN_KERNEL_PACKAGE", "linux-image-amd64")
 # By file name, the -k keywords whose tests get a guest of their own, so that all guests take about equally long.
-SEPARATE_KEYWORDS = {"test_mount_takeover.py": ["replaced", "killed"]}
+SEPARATE_KEYWORDS = {"test_mount_takeover.py": ["replaced", "killed"],
+                     "test_mount_syncfs.py": ["waiting", "ends_and_frees", "survive"]}
 
 
 def list_guests():

@@ -21,6 +21,8 @@ from harness.processes import (ROWAN_BINARY, find_pid_file_owner, find_rowan_pro
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|SIG[A-Z]+ received", re.IGNORECASE)
 CRASH_REPORT_LINE_COUNT = 150
 FLOOR_RECORD_BYTES = 16
+INITIAL_MOUNT_NAMESPACE_INODE = 0xEFFFFFF8
+INITIAL_PID_NAMESPACE_INODE = 0xEFFFFFFC
 
 
 def remove_volatile_floors(directory: Path) -> None:
@@ -30,6 +32,15 @@ def remove_volatile_floors(directory: Path) -> None:
         with contextlib.suppress(OSError):
             if path.read_bytes().startswith(prefixes, FLOOR_RECORD_BYTES):
                 path.unlink()
+
+
+def can_create_block_mounts() -> bool:
+    """Whether this process is root in the host's mount namespace, and has loop devices."""
+    if os.geteuid() != 0 or not os.path.exists("/dev/loop-control"):
+        return False
+    return os.stat("/proc/self/ns/mnt").st_ino == INITIAL_MOUNT_NAMESPACE_INODE or (
+        os.stat("/proc/self/ns/pid").st_ino == INITIAL_PID_NAMESPACE_INODE and os.path.exists("/proc/1/ns/mnt")
+        and os.path.samefile("/proc/self/ns/mnt", "/proc/1/ns/mnt"))
 
 
 @dataclass
@@ -71,7 +82,10 @@ class Client:
 
     def start(self) -> None:
         """Takes a running mount over."""
-        run_rowan(*self.arguments, "--state-directory", self.state_directory, "--pid-file", self.pid_file,
+        # Without the option, such a mount would buffer nothing.
+        is_unsafe = "--write-back" in self.arguments and not can_create_block_mounts()
+        run_rowan(*self.arguments, *["--allow-unsafe-sync"] * is_unsafe,
+                  "--state-directory", self.state_directory, "--pid-file", self.pid_file,
                   config=self.config, command_prefix=self.command_prefix)
 
     def stop(self, signal_number: int = signal.SIGTERM) -> None:

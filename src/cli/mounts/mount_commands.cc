@@ -98,6 +98,8 @@ struct MountArguments {
     service.Declare(command, NodeKind::kGateway);
     command.AddFlag("--write-back", uses_write_back,
                     "Save writes at fsync and close, as a local disk does, not at each write");
+    command.AddFlag("--allow-unsafe-sync", mount.allows_unsafe_sync,
+                    "With --write-back: buffer even where sync and syncfs then succeed without saving open files");
     command.AddParameter(
         "--mappable-files PATTERN,...", mappable_files,
         fmt::format("Names of the files that allow MAP_SHARED, for one writing host at a time (default {})",
@@ -152,6 +154,9 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   VolumeClientOptions client_options = GetVolumeClientOptions(volume, mount.is_read_only);
   ROWAN_ASSIGN_OR_RETURN(mount.mappable_patterns,
                          ParseMappableFiles(arguments.mappable_files, client_options.is_writer));
+  if (mount.allows_unsafe_sync && !arguments.uses_write_back) {
+    return MakeError(ErrorCode::kInvalidArgument, "--allow-unsafe-sync needs --write-back");
+  }
   client_options.uses_write_back = arguments.uses_write_back;
   mount.needs_sync_requests = arguments.uses_write_back && client_options.is_writer;
   const auto serve = [&](PosixRuntime& runtime, const ClientConfig& config, ServerPool& pool,

@@ -44,6 +44,7 @@ class SessionKeeper final : private ReadBarrier {
   SessionId session() const { return session_ ? session_->id() : SessionId(); }
   bool UsesDirectWrites() const { return session_ && session_->UsesDirectWrites(); }
   RetainedMemory* retained_memory() const { return options_.retained_memory; }
+  BufferingGate* buffering_gate() const { return options_.buffering_gate; }
   MutationJournal& mutation_journal() { return journal_; }
   Task<> WaitForNextMutation(Duration timeout);
   Task<Status> RunWithHoldTimeout(Duration timeout, Task<Status> task);

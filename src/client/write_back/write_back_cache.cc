@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include "client/write_back/buffering_gate.h"
 #include "rpc/schema/extents_checksum.h"
 
 namespace rowan {
@@ -72,10 +73,17 @@ class WriteBackCache::FileReference {
 };
 
 WriteBackCache::Lease::Lease(WriteBackCache& cache, const Attributes& attributes, Version epoch)
-    : buffer(attributes, epoch, cache.memory_, cache.keeper_.retained_memory(),
+    : gate(cache.keeper_.buffering_gate()),
+      buffer(attributes, epoch, cache.memory_, cache.keeper_.retained_memory(),
              std::bind_front(&WriteBackCache::CommitPiece, &cache)),
       session(attributes.write_lease_holder),
-      change_time(cache.pool_.runtime().Now()) {}
+      change_time(cache.pool_.runtime().Now()) {
+  if (gate != nullptr) ++gate->write_lease_count;
+}
+
+WriteBackCache::Lease::~Lease() {
+  if (gate != nullptr) --gate->write_lease_count;
+}
 
 WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, SessionKeeper& keeper)
     : pool_(pool),
@@ -96,9 +104,13 @@ WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, SessionKeep
 
 WriteBackCache::~WriteBackCache() { reader_.SetOverlay(nullptr); }
 
+bool WriteBackCache::IsGateOpen() const {
+  return keeper_.buffering_gate() == nullptr || keeper_.buffering_gate()->is_open;
+}
+
 bool WriteBackCache::CanBuffer(const File& file) const {
   const Lease* lease = file.lease.get();
-  return lease != nullptr && !lease->is_ending && file.error.ok() && lease->buffer.error().ok() &&
+  return lease != nullptr && IsGateOpen() && !lease->is_ending && file.error.ok() && lease->buffer.error().ok() &&
          (lease->buffer.attributes().mode & kPrivilegeBits) == 0 && watcher_.AreLeasesValid(lease->session);
 }
 
@@ -220,7 +232,7 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
     if (!is_outcome_known && file->lease) StartReturn(inode, file->lease->buffer.epoch());
   };
   // The predecessor that has sent this mutation may have used or returned the lease that came with it.
-  options.requests_write_lease &= !is_stopped_ && !keeper_.mutation_journal().HasInheritedMutation();
+  options.requests_write_lease &= !is_stopped_ && IsGateOpen() && !keeper_.mutation_journal().HasInheritedMutation();
   Result<MutationResult> result = co_await keeper_.Commit(operation, std::move(data), options);
   is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
   if (!result.ok()) co_return result;

@@ -39,7 +39,9 @@ class WriteBackCache final : public ReadOverlay {
 
   struct Lease {
     Lease(WriteBackCache& cache, const Attributes& attributes, Version epoch);
+    ~Lease();
 
+    BufferingGate* const gate;  // May be null.
     WriteBuffer buffer;
     SessionId session;
     RetainedRecord record;  // Its ReturnWriteLease, for a successor of this process.
@@ -74,6 +76,7 @@ class WriteBackCache final : public ReadOverlay {
   using RetainedFile = UnsavedChanges;  // Its name in specs/formats.
 
   // Mutations: write_back_cache.cc.
+  bool IsGateOpen() const;
   bool CanBuffer(const File& file) const;
   bool CanBufferWrite(const File& file, const WriteData& write, size_t length) const;
   bool CanBufferAttributes(const File& file, const SetAttributes& change) const;

@@ -37,6 +37,8 @@ void KernelFeatures::CompleteInitReply(fuse_init_out& reply, unsigned page_limit
 
 bool KernelFeatures::AllowsSharedMappings() const { return (flags_ & kDirectIoAllowMmapFlag) != 0; }
 
+bool KernelFeatures::OffersSyncRequests() const { return (flags_ & kHasSyncfsFlag) != 0; }
+
 unsigned KernelFeatures::GetRequestPageCount(unsigned page_limit) const {
   return (flags_ & FUSE_MAX_PAGES) != 0 ? std::min<unsigned>(page_limit, kMaxRequestPages) : kFixedRequestPageCount;
 }

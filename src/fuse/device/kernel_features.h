@@ -28,6 +28,8 @@ class KernelFeatures {
   bool CanOmitOpenDirectory() const { return (flags_ & FUSE_NO_OPENDIR_SUPPORT) != 0; }
   // Whether a handle that bypasses the page cache can be mapped with MAP_SHARED (Linux 6.6).
   bool AllowsSharedMappings() const;
+  // Whether the kernel sends SYNCFS for a mount of any type that root has made outside a user namespace.
+  bool OffersSyncRequests() const;
   // The kernel splits a call whose buffers touch more pages. `page_limit` is its fs.fuse.max_pages_limit.
   unsigned GetRequestPageCount(unsigned page_limit) const;
 

@@ -1,11 +1,15 @@
 #include "fuse/live/live_mount.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
 
 #include "base/log.h"
 #include "client/read/granted_paths.h"
 #include "fuse/device/device_connection.h"
 #include "fuse/live/routing_file_system.h"
+#include "fuse/live/sync_relay.h"
+#include "fuse/supervisor/placeholder_device.h"
 #include "rpc/schema/granted_volumes.h"
 
 namespace rowan {
@@ -13,6 +17,8 @@ namespace {
 
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
 constexpr unsigned kFixedPageLimit = 256;
+// PROC_USER_INIT_INO.
+constexpr ino_t kInitialUserNamespaceInode = 0xEFFFFFFD;
 
 // Returns the limit on the pages of one request. It is fixed before Linux 6.13, and only root can raise it.
 unsigned RaisePageLimit() {
@@ -28,6 +34,23 @@ void StartServing(VolumeTable& volumes, const FuseConnection& connection) {
   if (const unsigned page_count = connection.GetRequestPageCount(); page_count < kMaxRequestPages) {
     LogInfo("the kernel splits reads and writes after {} pages; the mount joins their parts", page_count);
   }
+}
+
+bool ReceivesSyncRequests(const KernelMount& mount, const KernelFeatures& features) {
+  if (IsBlockMount(mount.device_number) && DoBlockMountsReceiveSyncRequests()) return true;
+  struct stat status{};
+  return features.OffersSyncRequests() && geteuid() == 0 && stat("/proc/self/ns/user", &status) == 0 &&
+         status.st_ino == kInitialUserNamespaceInode;
+}
+
+// For a mount without a SyncRelay, which controls the gate itself.
+void SetBufferingGate(BufferingGate& gate, bool receives_sync_requests, const MountOptions& options) {
+  gate.is_open = receives_sync_requests;
+  if (receives_sync_requests || !options.needs_sync_requests || options.allows_unsafe_sync) return;
+  LogWarning(
+      "nothing is buffered, because sync and syncfs would not save it: {:?} is not a block mount that receives them. "
+      "Unmount it, and mount it with --write-back as root in the host's mount namespace, or add --allow-unsafe-sync",
+      options.mount_point);
 }
 
 // For a takeover. The kernel's nodes cannot move to another tree, so only a new mount can serve a replaced source.
@@ -111,6 +134,8 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   DeviceConnection connection(runtime, supervisor, {options, capabilities, page_limit});
   ROWAN_CO_RETURN_IF_ERROR(connection.CheckInheritedConnection());
   client_options.refreshes_grant = supervisor.is_taking_over();
+  BufferingGate gate;
+  if (!options.allows_unsafe_sync) client_options.buffering_gate = &gate;
   RoutingFileSystem file_system(connection, pool, options, std::move(client_options));
   VolumeTable& volumes = file_system.volumes();
   Status status = co_await volumes.Start();
@@ -120,7 +145,15 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
         co_await CheckInheritedSource(pool, *volume.attachment.client, {}, volume.state.mounted_directory, options);
   }
   if (status.ok()) {
-    status = co_await connection.Serve(file_system, [&] { StartServing(volumes, connection); });
+    std::optional<SyncRelay> relay;
+    status = co_await connection.Serve(file_system, [&] {
+      StartServing(volumes, connection);
+      if (const KernelMount& mount = supervisor.mount(); mount.backing_connection.device.is_valid()) {
+        relay.emplace(runtime, mount, gate, [&] { return volumes.FlushOpenFiles(); });
+      } else {
+        SetBufferingGate(gate, ReceivesSyncRequests(mount, connection.kernel_features()), options);
+      }
+    });
   }
   if (supervisor.is_resuming()) {
     co_return status;

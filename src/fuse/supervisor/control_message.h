@@ -20,14 +20,14 @@ struct MountDescription {
 struct ControlMessage {
   enum class Type : uint8_t {
     // From a server.
-    kMounted,  // Has the device.
+    kMounted,  // Has the device, and the files of any BackingConnection.
     kReady,
     kUnmounted,
     kFinished,  // Has a status.
     // From a supervisor to its server.
     kHandOver,
     // From a supervisor to a successor.
-    kOffer,  // Has the device and the files of the requests and the records.
+    kOffer,  // Has the device, the files of the requests and the records, and those of any BackingConnection.
     kDone,   // Answers the next two.
     // From a successor.
     kSuspend,  // Stop the server. Restart it if the channel is closed without kCommit.

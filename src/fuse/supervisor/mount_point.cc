@@ -134,10 +134,13 @@ Result<KernelMount> AttachMount(const MountOptions& options) {
   ROWAN_RETURN_IF_ERROR(CheckMountPoint(options.mount_point));
   fuse_set_log_func(LogLibraryMessage);
   if (options.needs_sync_requests) {
-    const Result<PlaceholderDevice> placeholder = PlaceholderDevice::Create(options.source_name);
+    Result<PlaceholderDevice> placeholder = PlaceholderDevice::Create(options.source_name);
     Result<KernelMount> mount = placeholder.ok() ? CreateMount(options, &*placeholder) : placeholder.status();
-    if (mount.ok()) return mount;
-    LogInfo("before FUSE 7.47, syncfs and sync do not save open files on this mount: {}", mount.status());
+    if (mount.ok()) {
+      mount->backing_connection = placeholder->TakeBackingConnection();
+      return mount;
+    }
+    LogInfo("cannot create a block mount: {}", mount.status());
   }
   return CreateMount(options, nullptr);
 }

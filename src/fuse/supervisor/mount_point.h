@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "fuse/supervisor/backing_connection.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
@@ -27,6 +28,8 @@ struct MountOptions {
   SelinuxContexts selinux_contexts;
   // Whether the server has to receive `syncfs` and `sync`: see PlaceholderDevice.
   bool needs_sync_requests = false;
+  // Whether the server buffers changes even if it cannot receive them.
+  bool allows_unsafe_sync = false;
 };
 
 struct KernelMount {
@@ -34,6 +37,8 @@ struct KernelMount {
   FileDescriptor device;
   // The st_dev of the mount's files.
   dev_t device_number = 0;
+  // Only of a block mount before Linux 6.18.
+  BackingConnection backing_connection;
 };
 
 // Whether the mount with that st_dev has a PlaceholderDevice.
@@ -47,7 +52,7 @@ bool IsConnected(const KernelMount& mount);
 // False also if `mount` was lazily unmounted, or if another mount covers it.
 bool IsMountedAt(const KernelMount& mount, const std::string& mount_point);
 // Unmounts lazily. It does nothing unless IsMountedAt, because the path may lead to a successor. It also
-// aborts the connection of a block mount.
+// aborts the connection of a block mount. Precondition: a BackingConnection is served by another thread, or has ended.
 void DetachMount(const KernelMount& mount, const std::string& mount_point);
 
 }  // namespace rowan

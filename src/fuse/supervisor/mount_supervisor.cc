@@ -104,7 +104,9 @@ class MountSupervisor {
     if (!offer || files.size() < 3) return {};
     const MountDescription& description = offer->mount;
     MountResources resources{
-        {std::move(files[0]), description.device_number}, std::move(files[1]), std::move(files[2])};
+        {std::move(files[0]), description.device_number, BackingConnection::TakeDescriptors(files, 3)},
+        std::move(files[1]),
+        std::move(files[2])};
     if (!IsConnected(resources.mount)) return {};
     if (!IsMountedAt(resources.mount, options_.mount_point)) {
       if (description.mount_point != options_.mount_point) {
@@ -224,7 +226,8 @@ class MountSupervisor {
         successor,
         {kOffer,
          {kRetainedFormatVersion, options_.source, options_.mount_point, mount.device_number, options_.client_name}},
-        {mount.device.get(), resources_.request_file.get(), resources_.record_file.get()});
+        mount.backing_connection.AppendDescriptors(
+            {mount.device.get(), resources_.request_file.get(), resources_.record_file.get()}));
     peer_ = std::move(successor);
   }
 
@@ -279,7 +282,8 @@ class MountSupervisor {
       server_.channel = {};
       last_signal_number_ = server_.ReapProcess();
     } else if (message->type == kMounted && !files.empty()) {
-      resources_.mount = {std::move(files.front()), message->mount.device_number};
+      resources_.mount = {std::move(files.front()), message->mount.device_number,
+                          BackingConnection::TakeDescriptors(files, 1)};
     } else if (message->type == kReady) {
       server_.is_ready = true;
     } else if (message->type == kUnmounted) {
@@ -293,6 +297,7 @@ class MountSupervisor {
   bool HasMount() const { return resources_.mount.device.is_valid() && IsConnected(resources_.mount); }
 
   void EndMount() {
+    resources_.mount.backing_connection = {};  // No server would answer the WRITE of the unmount.
     if (HasMount()) DetachMount(resources_.mount, options_.mount_point);
     listener_.Remove();
   }

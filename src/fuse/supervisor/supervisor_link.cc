@@ -20,7 +20,8 @@ SupervisorLink::SupervisorLink(ControlChannel channel, ControlChannel predecesso
       is_restart_(is_restart) {}
 
 void SupervisorLink::ReportMount(KernelMount mount) {
-  SendMessage(channel_, {kMounted, {.device_number = mount.device_number}}, {mount.device.get()});
+  SendMessage(channel_, {kMounted, {.device_number = mount.device_number}},
+              mount.backing_connection.AppendDescriptors({mount.device.get()}));
   resources_.mount = std::move(mount);
 }
 
