@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -150,3 +151,20 @@ def test_open_release_stays_readable_on_a_site_that_lacks_a_newer_one_with_the_s
         finally:
             os.close(newer)
             cluster.start()
+
+
+def test_mount_survives_a_crash_after_its_named_site_has_dropped_the_channel(channel):
+    cluster = channel.cluster
+    config = cluster.root / "host/client.toml"
+    cluster.run("access", "issue", "render", config.parent)
+    cluster.run("access", "grant", "render", "--channel", "assets")
+    cluster.run("node", "add", "site")
+    cluster.start()
+    client = channel.mount("--site", "site-1", config=config)
+    cluster.run("node", "set", "site-1", "--channels", "other")
+    # The mount refreshes its list of sites within 30 s, and shows that nowhere.
+    for _ in range(35):
+        assert (client.path / "current/assets/version").read_text() == "good"
+        time.sleep(1)
+    client.kill_server()
+    assert (client.path / "current/assets/version").read_text() == "good"

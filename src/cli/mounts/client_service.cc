@@ -100,7 +100,10 @@ class ClientRunner {
                               .hypervisor_clock = hypervisor_clock,
                               .direct_path = {.is_enabled = !arguments_.refuses_direct_path}};
     if (options.kind == NodeKind::kSite) options.channel = service_.source_name;
-    if (supervisor != nullptr) options.retained_memory = &supervisor->retained_memory();
+    if (supervisor != nullptr) {
+      options.retained_memory = &supervisor->retained_memory();
+      options.is_restart = supervisor->is_resuming() && !supervisor->is_taking_over();
+    }
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(std::move(options)));
     SetLogLevel(LogLevel::kInfo);
     if (hypervisor_clock) LogInfo("leases are also checked against the hypervisor's clock");

@@ -130,8 +130,13 @@ Task<Status> ServerPool::Connect() {
   if (servers_.empty()) co_return MakeError(ErrorCode::kInvalidArgument, "the configuration names no {}", kind_name);
 
   const auto find_preferred = [&] { return std::ranges::find(servers_, options_.preferred_server, &Endpoint::name); };
+  const bool has_inherited_servers = InheritServers();
+  // The predecessor has already continued elsewhere. Failing here would end a mount that is in use.
+  if (options_.is_restart && options_.allows_failover && has_inherited_servers && find_preferred() == servers_.end()) {
+    options_.preferred_server.clear();
+  }
   const bool knows_servers =
-      InheritServers() && (options_.preferred_server.empty() || find_preferred() != servers_.end());
+      has_inherited_servers && (options_.preferred_server.empty() || find_preferred() != servers_.end());
   const size_t first_index = find_preferred() != servers_.end() ? find_preferred() - servers_.begin()
                                                                 : runtime().GetRandomBelow(servers_.size());
   if (!knows_servers) ROWAN_CO_RETURN_IF_ERROR(co_await DiscoverServers(first_index));

@@ -40,6 +40,8 @@ struct ServerPoolOptions {
   DirectPathOptions direct_path;
   // If set, the pool omits the sites that do not carry this channel.
   std::string channel;
+  // The process resumes a mount after a crash, so `preferred_server` may have gone since the user has named it.
+  bool is_restart = false;
 };
 
 class ServerPool {
