@@ -1,6 +1,7 @@
 // Compares a branch's records with those of its base, for the validation and the merge of a commit.
 #pragma once
 
+#include "rpc/schema/lock_list.h"
 #include "volume/map/live_volume.h"
 
 namespace rowan::volume {
@@ -51,6 +52,9 @@ struct InodeChange {
   bool HasOwnData() const {
     return !IsRemoved() && (own->map_version != base->map_version || own->attributes.size != base->attributes.size);
   }
+  // Whether the change conflicts with `lock` on the live file. As outside a transaction, a cache lock prevents only a
+  // change of the data.
+  bool ConflictsWith(const FileLock& lock) const { return !IsCacheLock(lock.type) || HasOwnData(); }
   bool IsMoved() const { return RemoveBranchTag(own->parent) != base->parent || own->name != base->name; }
   // The mode, the owner and the xattrs are one value, because an ACL includes the mode.
   bool HasOwnPermissions() const { return !HasBasePermissions(own.value); }

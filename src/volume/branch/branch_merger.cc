@@ -1,5 +1,7 @@
 #include "volume/branch/branch_merger.h"
 
+#include <algorithm>
+
 #include "volume/backup/staged_changes.h"
 #include "volume/map/ancestry.h"
 #include "volume/map/extent_editor.h"
@@ -84,6 +86,7 @@ void BranchMerger::MergeInode(const InodeChange& change) {
     // Another has moved it out of the branch's directory, so the validation has allowed no change but of its times.
     return;
   }
+  EndExpiredLocks(change);
   if (change.IsRemoved()) return UnlinkStagedInode(context_, change.id);
 
   std::optional<std::string> old_value = volume_.map.CopyIfCovered(live);
@@ -140,9 +143,17 @@ void BranchMerger::MergeFile(const InodeChange& change, Inode& live) {
   // The validation allows marks only on a file that the branch has written again from its start.
   ClearAllMarks(volume_, live);
   EndWriteLease(volume_, live);
-  if (volume_.header.cache_lock_count == 0 || change.base == nullptr || !change.HasOwnData()) return;
+}
+
+// A branch's locks are private, so its commit stands for locking each file that it has changed, replaced or removed.
+// A host that reclaimed its lock afterwards would go on with what it had read before.
+void BranchMerger::EndExpiredLocks(const InodeChange& change) {
+  if (change.base == nullptr || change.own->IsDirectory()) return;
+  const auto is_ended = [&](const FileLock& lock) {
+    return change.ConflictsWith(lock) && (IsCacheLock(lock.type) || context_.feature_version >= kFeatureVersion6);
+  };
   for (const auto& [session, locks] : LoadLocks(volume_, change.id).by_expired_session) {
-    if (HasCacheLock(locks)) DeleteLockRecord(volume_, change.id, session);
+    if (std::ranges::any_of(locks, is_ended)) DeleteLockRecord(volume_, change.id, session);
   }
 }
 

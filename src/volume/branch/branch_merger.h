@@ -25,6 +25,7 @@ class BranchMerger {
   bool EndsBelowRoot(InodeId directory);
   void MergeDirectory(const InodeChange& change, Inode& live);
   void MergeFile(const InodeChange& change, Inode& live);
+  void EndExpiredLocks(const InodeChange& change);
   void CopyPermissions(const Inode& own, Inode& live);
   // Creates the live inode, without data, if the branch has created it. The caller must save it.
   Cached<Inode>& LoadOrCreateLive(const InodeChange& change);

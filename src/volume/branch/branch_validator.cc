@@ -274,11 +274,10 @@ bool BranchValidator::IsBelowRoot(InodeId directory) {
   return false;
 }
 
-// As outside a transaction, a cache lock prevents only a change of the data.
 bool BranchValidator::IsLocked(const InodeChange& change) {
   for (const auto& [session, locks] : LoadLocks(volume_, change.id).by_open_session) {
     for (const FileLock& lock : locks) {
-      if (!IsCacheLock(lock.type) || change.HasOwnData()) return true;
+      if (change.ConflictsWith(lock)) return true;
     }
   }
   return false;

@@ -190,6 +190,24 @@ TEST_F(TransactionTest, LocksInsideArePrivateAndLocksOutsideConflict) {
   Run(SetLock{tile_, {LockType::kExclusive}}, locker);
 }
 
+TEST_F(TransactionTest, ACommitEndsTheExpiredLocksOfTheFilesThatItChanges) {
+  const InodeId untouched = WriteFile(asset_, "untouched");
+  const SessionId locker = shard_.OpenWriter("locker");
+  for (const InodeId file : {tile_, deep_, untouched}) Run(SetLock{file, {LockType::kExclusive}}, locker);
+  ASSERT_TRUE(shard_.Apply(ExpireSessions{kVolume, {locker}}).ok());
+  Overwrite(transaction_.Map(tile_));
+  WriteFile(transaction_.root, "new");
+  Run(RenameEntry{transaction_.root, "new", transaction_.Map(sub_), "deep"});
+  ASSERT_EQ(Commit(), Problems());
+  const SessionId successor = shard_.OpenWriter("locker");
+  const auto reclaim_lock = [&](InodeId file) {
+    return shard_.Mutate(SetLock{.inode = file, .expired_session = locker}, successor).code();
+  };
+  EXPECT_EQ(reclaim_lock(tile_), ErrorCode::kStale);
+  EXPECT_EQ(reclaim_lock(deep_), ErrorCode::kStale);
+  EXPECT_EQ(reclaim_lock(untouched), ErrorCode::kOk);
+}
+
 TEST_F(TransactionTest, ACommitWaitsForTheRecallOfALockDelegation) {
   const SessionId locker = shard_.OpenWriter("locker");
   const Version epoch =
