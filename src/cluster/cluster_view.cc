@@ -134,6 +134,9 @@ struct ClusterView::State : ReplicatedState {
   // election the next heartbeat compares checksums, and if they differ the one after it fetches the whole topology.
   bool may_catalog_be_restored = false;
   bool is_topology_wrong = false;
+  // Of the topology on disk, and of the one that `topology_saver` has last encoded. LogIndex() for a wrong topology.
+  LogIndex saved_topology_version;
+  LogIndex encoded_topology_version;
   std::map<GroupId, GroupClient> group_clients;
   CommitPoints commit_points;
   SavedVolumes saved_volumes;
@@ -160,7 +163,10 @@ struct ClusterView::State : ReplicatedState {
   bool is_forwarding_scheduled = false;
 
   VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
-  RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
+  RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] {
+                               encoded_topology_version = is_topology_wrong ? LogIndex() : topology.version;
+                               return EncodeToString(topology);
+                             }};
   RecordSaver volume_saver{runtime, "volumes", kTopologySaveInterval, [this] { return EncodeToString(saved_volumes); }};
   RecordSaver commit_point_saver{runtime, kCommitPointsPath, kCommitPointSaveInterval,
                                  [this] { return EncodeToString(commit_points); }, RecordSaver::Method::kAlternate};
@@ -405,6 +411,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   request.report.host_request_rate = host_request_rate;
   request.rate_usages = client_throttle->MeasureUsage(send_time);
   request.is_stopping = is_stopping;
+  request.saved_topology_version = std::min(saved_topology_version, request.topology_version);
   request.has_redirected_hosts = hand_over_time && send_time >= *hand_over_time + kHostRedirectionDuration;
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
@@ -417,6 +424,9 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   const Status status = ApplyHeartbeatResponse(response, send_time);
   is_topology_wrong = !status.ok();
   may_catalog_be_restored |= is_topology_wrong;
+  if (is_topology_wrong || topology.version < saved_topology_version) {
+    saved_topology_version = encoded_topology_version = LogIndex();
+  }
   client_throttle->UpdateShares(response.rate_usages);
   if (topology.version != request.topology_version || may_catalog_be_restored) {
     topology_saver.ScheduleSave();
@@ -589,6 +599,9 @@ std::shared_ptr<ClusterView::ReplicaSeed> ClusterView::CreateReplicaSeed() {
 Task<Status> ClusterView::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->LoadDiskId());
   ROWAN_CO_ASSIGN_OR_RETURN(state_->topology, co_await state_->topology_saver.Load<Topology>());
+  state_->saved_topology_version = state_->topology.version;
+  state_->topology_saver.SetSaveHandler(
+      [state = state_.get()] { state->saved_topology_version = state->encoded_topology_version; });
   ROWAN_CO_ASSIGN_OR_RETURN(state_->commit_points, co_await state_->commit_point_saver.Load<CommitPoints>());
   if (state_->self.kind == NodeKind::kGateway) {
     for (const auto& [group, commit_point] : co_await LoadWorkerCommitPoints(state_->runtime.disk())) {

@@ -41,6 +41,7 @@ Task<> RecordSaver::SaveWhileDirty() {
     ++begun_save_count_;
     const Status status = co_await SaveBytes(encode_value_());
     if (status.ok()) saved_count_ = change_count;
+    if (status.ok() && save_handler_) save_handler_();
     if (!status.ok() && status_.ok()) LogWarning("cannot save {:?}: {}", path_, status);
     status_ = status;
     ++ended_save_count_;

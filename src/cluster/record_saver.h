@@ -44,6 +44,8 @@ class RecordSaver {
   void ScheduleSave();
   // Succeeds once the changes so far are durable. It fails if a save that begins after the call does.
   Task<Status> Flush();
+  // `handler` is called once the last result of `encode_value` is durable.
+  void SetSaveHandler(std::function<void()> handler) { save_handler_ = std::move(handler); }
   // Of the last save.
   const Status& status() const { return status_; }
 
@@ -55,6 +57,7 @@ class RecordSaver {
   std::string path_;
   Duration min_interval_;
   std::function<std::string()> encode_value_;
+  std::function<void()> save_handler_;
   Method method_;
   std::optional<AlternatingRecord> alternating_record_;
   // Counts of changes: all, those that Flush waits for, and those that are durable.

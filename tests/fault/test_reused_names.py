@@ -166,6 +166,19 @@ def test_name_is_refused_while_neither_its_shard_nor_a_gateway_knows_of_the_dele
     wait_until(lambda: cluster.run("volume", "create", "shots", check=False).returncode == 0, "the name is free")
 
 
+def test_name_is_refused_while_a_gateway_cannot_save_the_deletion(cluster):
+    saved_topology = cluster.get_node_directory("gateway-1") / "data/topology"
+    cluster.pause_node("gateway-1")
+    saved_topology.unlink()
+    saved_topology.mkdir()  # No file can replace it.
+    cluster.resume_node("gateway-1")
+    lose_cell_and_delete_volume(cluster)
+    result = cluster.run("volume", "create", "shots", check=False)
+    assert result.returncode != 0 and "gateway-1" in result.stderr
+    saved_topology.rmdir()
+    wait_until(lambda: cluster.run("volume", "create", "shots", check=False).returncode == 0, "the name is free")
+
+
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
 def test_descriptor_of_another_thread_does_not_reach_the_old_volume_after_its_new_name_was_used(
         cluster, request, is_restarted):

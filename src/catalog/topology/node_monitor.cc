@@ -45,8 +45,8 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
     gateway_loads_.erase(node);
   }
   const bool has_first_capacity = request.report.capacity_bytes != 0 && heartbeats_[node].report.capacity_bytes == 0;
-  heartbeats_[node] = {replica_.runtime().Now(), request.topology_version, std::move(request.report),
-                       request.is_stopping, request.has_redirected_hosts};
+  heartbeats_[node] = {replica_.runtime().Now(), request.topology_version,     std::move(request.report),
+                       request.is_stopping,      request.has_redirected_hosts, request.saved_topology_version};
   if (has_first_capacity) UpdateAvailableBytes();
 
   HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};

@@ -16,6 +16,7 @@ struct NodeHeartbeat {
   NodeReport report;
   bool is_stopping = false;
   bool has_redirected_hosts = false;
+  LogIndex saved_topology_version;
 };
 
 // Null if `report` is, or if it does not mention `group`.

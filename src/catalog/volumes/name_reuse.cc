@@ -5,17 +5,15 @@ namespace {
 
 // Longer than an election.
 constexpr Duration kShardCallTimeout = 3s;
-// A gateway saves a topology within half of this time.
-constexpr Duration kTopologySaveDelay = 1s;
 constexpr Duration kMaxHeartbeatAge = 1s;
 
-// A gateway that has not acknowledged `deletion` in a heartbeat received at `min_time` or later. Null if there is none.
+// A gateway that has not reported `deletion` as saved, in a heartbeat received at `min_time` or later, or null.
 const NodeInfo* FindUninformedGateway(const CatalogState& state, const NodeMonitor& monitor,
                                       const RecordVolumeDeletionRequest& deletion, TimePoint min_time) {
   for (const auto& [id, node] : state.topology.nodes) {
     if (node.kind != NodeKind::kGateway || node.state == NodeState::kRemoved) continue;
     const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(id);
-    if (heartbeat == nullptr || heartbeat->topology_version < deletion.deletion_index ||
+    if (heartbeat == nullptr || heartbeat->saved_topology_version < deletion.deletion_index ||
         heartbeat->receive_time < min_time) {
       return &node;
     }
@@ -79,12 +77,12 @@ Task<Status> ReleaseName(CatalogReplica& replica, const NodeMonitor& monitor, Re
       fmt::format("the name {:?} cannot be used until shard {} has recorded the deletion of volume {} ({})", name,
                   deletion.group, deletion.volume, result.status());
   if (needs_shard) co_return MakeError(ErrorCode::kBusy, "{}", reason);
-  // A heartbeat after the save shows that no crash has preceded it.
-  const TimePoint min_time = start_time + kTopologySaveDelay;
   if (const Duration delay = start_time + kShardCallTimeout - runtime.Now(); delay > 0s) co_await runtime.Sleep(delay);
-  const NodeInfo* gateway = FindUninformedGateway(replica.state(), monitor, deletion, min_time);
+  const NodeInfo* gateway = FindUninformedGateway(replica.state(), monitor, deletion, start_time + kMaxHeartbeatAge);
   if (gateway == nullptr) co_return {};
-  co_return MakeError(ErrorCode::kBusy, "{}, or {} has been started or removed", reason, gateway->name);
+  co_return MakeError(ErrorCode::kBusy,
+                      "{}, or until {} has saved it; start that gateway, check its disk, or remove it", reason,
+                      gateway->name);
 }
 
 }  // namespace rowan

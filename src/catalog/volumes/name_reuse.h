@@ -12,12 +12,13 @@ std::vector<RecordVolumeDeletionRequest> ListDeletionsToRecord(const CatalogStat
 std::vector<RecordVolumeDeletionRequest> ListDeletionsToRecord(const CatalogState& state,
                                                                const RestoreVolumeRequest& request);
 
-// Whether every gateway has just reported a topology with `deletion`, so that ReleaseName will not need the shard.
+// Whether every gateway has just reported a saved topology with `deletion`, so that ReleaseName will not need the
+// shard.
 bool AreGatewaysInformed(CatalogReplica& replica, const NodeMonitor& monitor,
                          const RecordVolumeDeletionRequest& deletion);
 
 // Succeeds once no gateway can confirm `name` for the volume of `deletion`: its shard has recorded the deletion, or
-// does not answer while every gateway knows of it. Otherwise fails with kBusy, after a few seconds.
+// does not answer while every gateway has saved it. Otherwise fails with kBusy, after a few seconds.
 Task<Status> ReleaseName(CatalogReplica& replica, const NodeMonitor& monitor, RecordVolumeDeletionRequest deletion,
                          std::string name);
 

@@ -67,6 +67,8 @@ struct HeartbeatRequest {
   bool is_stopping = false;
   // The sender has followed `should_hand_over` for long enough that its hosts have left.
   bool has_redirected_hosts = false;
+  // The sender would start with at least this version of the topology. LogIndex() if that is unknown.
+  LogIndex saved_topology_version;
 
   NodeId GetSender() const { return report.node; }
 };
