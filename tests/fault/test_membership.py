@@ -139,11 +139,15 @@ def test_removed_gateway_that_still_runs_acknowledges_no_write(create_cluster):
     assert sorted(path.name for path in movable.iterdir()) == ["after", "before"]
 
 
-def test_stopped_store_is_not_removed_while_a_peer_refills_from_it(create_cluster):
+@pytest.mark.parametrize("is_purged_source", [False, True])
+def test_stopped_store_is_not_removed_while_a_peer_refills_from_it(create_cluster, is_purged_source):
     cluster = create_cluster(*SMALL_CLUSTER)
     cluster.run("volume", "create", "files")
     cluster.kill_nodes("store-2")
     import_content(cluster, b"saved")
+    if is_purged_source:
+        cluster.run("volume", "clone", "files", "clone")
+        cluster.run("volume", "delete", "files", "--force", "--purge")
     cluster.kill_nodes("store-0", "store-1")
     cluster.wipe_node("store-1")
     cluster.start_node("store-1")

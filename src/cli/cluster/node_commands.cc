@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
+#include "admin/clone_sources.h"
 #include "admin/object_checker.h"
 #include "catalog/state/catalog_commands.h"
 #include "catalog/state/names.h"
@@ -352,18 +353,18 @@ Status CheckObjectsAreReadable(AdminClient& admin, const ClusterStatus& status, 
       })) {
     return {};
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto volumes, admin.CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, ListVolumesWithObjects(admin));
   ObjectChecker checker(admin, /*verifies_checksums=*/false);
   ProgressLine progress;
-  for (const VolumeOverview& volume : volumes) {
-    const Result<VolumeCheckReport> report = checker.CheckVolume(volume.info, [&](const VolumeCheckReport& partial) {
-      progress.Update(fmt::format("Checking {}: {} objects", volume.info.name, partial.object_count));
+  for (const VolumeInfo& volume : volumes) {
+    const Result<VolumeCheckReport> report = checker.CheckVolume(volume, [&](const VolumeCheckReport& partial) {
+      progress.Update(fmt::format("Checking {}: {} objects", volume.name, partial.object_count));
     });
     if (report.ok() && report->unreachable_object_count == 0) continue;
     return MakeError(
         ErrorCode::kBusy,
         "{} may have the only copies of objects of volume {:?} ({}); start it, or pass --force if its data is lost",
-        store.name, volume.info.name,
+        store.name, volume.name,
         report.ok() ? fmt::format("{} are unreachable", report->unreachable_object_count) : report.status().ToString());
   }
   return {};
