@@ -58,7 +58,8 @@ exposed a file whose last name was an unrecorded one outside. So the last unlink
 
 "Inside then" alone shows a file that an administrator has moved out before granting. "Inside now" alone hides deleted files, which
 are the purpose of a snapshot. So a past inode needs the first, and must not be linked outside now, nor may an ancestor that it had.
-Hiding all snapshots before the grant was rejected: a grant for a volume shows them too, and versions differ in a mirror.
+Hiding all snapshots before the grant was at first rejected, because a grant for a volume shows them too, and versions differ in a mirror.
+That was wrong: a studio cleans a directory before it grants it ([spec-11](bugs/access/spec-11.md)).
 
 A branch overlays the whole volume, so a transaction on the granted directory has tagged numbers for every file outside. The same rule
 covers it, with the transaction's directory as the top.

@@ -96,9 +96,9 @@ std::vector<Remote<GatewayWorker>> GatewayWorker::Shared::ListWorkers() {
   return workers;
 }
 
-GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group, InodeId tree_root)
+GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group, InodeId tree_root, Version tree_min_version)
     : group(group),
-      validator(worker.context_, group, worker.shared_.options.validation, tree_root),
+      validator(worker.context_, group, worker.shared_.options.validation, tree_root, tree_min_version),
       attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
                  worker.GetAttachFunction(group, /*is_for_tree=*/tree_root != InodeId())),
       writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.uploads,
@@ -107,7 +107,7 @@ GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group, InodeI
 
 GatewayWorker::TreeLink::TreeLink(GatewayWorker& worker, TreeKey key)
     : key(key),
-      shard(worker, key.group, key.root),
+      shard(worker, key.group, key.root, key.min_version),
       answers(kTreeCacheBytes),
       file_reader(worker.context_.runtime, worker.payload_, kTreeCacheBytes, "gateway") {}
 
@@ -395,7 +395,7 @@ Result<GatewayWorker::VolumeRoute> GatewayWorker::GetRoute(const PeerIdentity& p
   const Grant* grant = context_.cluster.FindVolumeGrant(peer, volume.name);
   if (grant != nullptr && IsPathGrant(*grant) && accepted.has_path_grant) {
     ROWAN_RETURN_IF_ERROR(context_.cluster.CheckTreeAccess(peer, volume, access));
-    const TreeKey key{volume.group, volume.id, grant->tree_root};
+    const TreeKey key{volume.group, volume.id, grant->tree_root, grant->tree_min_version};
     TreeLink& tree = tree_links_.try_emplace(key, *this, key).first->second;
     return VolumeRoute{.link = &tree.shard, .is_root_squashed = grant->squashes_root, .tree = &tree};
   }

@@ -43,7 +43,7 @@ class GatewayWorker final : public Worker {
 
  private:
   struct ShardLink {
-    ShardLink(GatewayWorker& worker, GroupId group, InodeId tree_root = {});
+    ShardLink(GatewayWorker& worker, GroupId group, InodeId tree_root = {}, Version tree_min_version = {});
 
     const GroupId group;
     Validator validator;
@@ -57,6 +57,7 @@ class GatewayWorker final : public Worker {
     GroupId group;
     VolumeId volume;
     InodeId root;
+    Version min_version;
 
     auto operator<=>(const TreeKey&) const = default;
   };

@@ -14,10 +14,12 @@ size_t EstimateAnswerCost(const Query& query) { return GetProperties(query).answ
 
 }  // namespace
 
-Validator::Validator(NodeContext context, GroupId group, BatcherOptions options, InodeId tree_root)
+Validator::Validator(NodeContext context, GroupId group, BatcherOptions options, InodeId tree_root,
+                     Version tree_min_version)
     : context_(context),
       group_(group),
       tree_root_(tree_root),
+      tree_min_version_(tree_min_version),
       leased_answer_count_(context.runtime.metrics().GetValue("gateway_leased_answers_total")),
       term_poll_count_(context.runtime.metrics().GetValue("gateway_term_polls_total")),
       batch_timeout_(options.timeout),
@@ -32,6 +34,7 @@ Validator::Validator(NodeContext context, GroupId group, BatcherOptions options,
 
 Task<Result<VersionedAnswer>> Validator::RunQuery(ViewQuery query) {
   query.tree_root = tree_root_;
+  query.tree_min_version = tree_min_version_;
   const size_t cost = EstimateAnswerCost(query.query);
   return queries_.Submit(std::move(query), cost);
 }

@@ -18,8 +18,9 @@ inline constexpr BatcherOptions kDefaultValidationOptions{.max_in_flight = 2, .m
 
 class Validator final : public MapSource {
  public:
-  // Every query gets `tree_root`, whatever its sender has set.
-  Validator(NodeContext context, GroupId group, BatcherOptions options, InodeId tree_root = {});
+  // Every query gets `tree_root` and `tree_min_version`, whatever its sender has set.
+  Validator(NodeContext context, GroupId group, BatcherOptions options, InodeId tree_root = {},
+            Version tree_min_version = {});
 
   // The outer error is kTooLarge if the answer alone exceeds what the leader sends in one message.
   Task<Result<VersionedAnswer>> RunQuery(ViewQuery query) override;
@@ -39,6 +40,7 @@ class Validator final : public MapSource {
   NodeContext context_;
   GroupId group_;
   const InodeId tree_root_;
+  const Version tree_min_version_;
   uint64_t& leased_answer_count_;
   uint64_t& term_poll_count_;
   bool allows_term_polls_ = false;

@@ -47,6 +47,26 @@ def test_mount_reaches_only_the_granted_directory(shots_cluster):
     assert list_grants(shots_cluster) == []
 
 
+def test_snapshots_from_before_the_grant_are_hidden(shots_cluster):
+    studio = shots_cluster.mount("shots").path
+    (studio / "shot").mkdir()
+    (studio / "shot/bids").write_text("secret")
+    shots_cluster.run("snapshot", "create", "shots", "before")
+    (studio / "shot/bids").unlink()
+    config = grant_directory(shots_cluster, "shots:/shot")
+    (studio / "shot/frame").write_text("old")
+    shots_cluster.run("snapshot", "create", "shots", "after")
+    (studio / "shot/frame").unlink()
+    shots_cluster.run("access", "grant", "vendor", "--volume", "shots:/shot", "--write")
+
+    vendor = shots_cluster.mount("shots", config=config).path
+    assert os.listdir(vendor / ".snapshots") == ["after"]
+    assert (vendor / ".snapshots/after/frame").read_text() == "old"
+    with expect_errno(errno.ENOENT):
+        (vendor / ".snapshots/before/bids").read_text()
+    assert run_rowan("export", "shots@before", shots_cluster.root / "copy", config=config, check=False).returncode != 0
+
+
 def test_import_export_and_mount_of_all_volumes_use_the_granted_directory(shots_cluster):
     studio = shots_cluster.mount("shots").path
     for name in ("shot", "other"):

@@ -46,7 +46,7 @@ Status CheckNoPatternOverPath(const Grant& pattern, const Grant& path_grant) {
 }  // namespace
 
 Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command) {
-  const Grant& grant = command.grant;
+  Grant grant = command.grant;
   ROWAN_RETURN_IF_ERROR(ValidateName("client", grant.client_name));
   if (grant.scope > GrantScope::kChannel) {
     return MakeError(ErrorCode::kInvalidArgument, "unknown grant scope {}", static_cast<int>(grant.scope));
@@ -58,6 +58,13 @@ Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command) {
     ROWAN_RETURN_IF_ERROR(ValidateName(GetScopeName(grant.scope), grant.target_name));
   }
   std::vector<Grant> grants = context.state.topology.grants;
+  for (const Grant& other : grants) {
+    // A change of the rights hides no snapshot that the client could see.
+    if (HaveSameTarget(other, grant) && other.tree_volume == grant.tree_volume && other.tree_root == grant.tree_root &&
+        other.tree_min_version) {
+      grant.tree_min_version = other.tree_min_version;
+    }
+  }
   std::erase_if(grants, [&](const Grant& other) { return HaveSameTarget(other, grant); });
   for (const Grant& other : grants) {
     ROWAN_RETURN_IF_ERROR(CheckNoPatternOverPath(grant, other));

@@ -44,6 +44,7 @@ Status ResolveGrantedDirectory(AdminClient& admin, std::optional<uint64_t> expec
   }
   grant.tree_volume = volume.id;
   grant.tree_root = directory.inode;
+  if (admin.topology().HasFeatureVersion(kFeatureVersion6)) grant.tree_min_version = reader.floor();
   return ValidateGrant(grant);
 }
 

@@ -280,6 +280,7 @@ struct ViewQuery {
   static constexpr size_t kBaseFieldCount = 3;
   // Set by the gateway for a path grant: the answer shows nothing outside this directory. Feature version 5.
   InodeId tree_root;
+  Version tree_min_version;  // As in Grant. Feature version 6.
 };
 
 struct VersionedAnswer {

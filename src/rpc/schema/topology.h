@@ -97,6 +97,8 @@ struct Grant {
   // VOLUME:/PATH, which covers no volume for a program that drops these fields. Feature version 5.
   VolumeId tree_volume;
   InodeId tree_root;
+  // The version of `tree_volume` when the directory was granted. The client sees no earlier one. Feature version 6.
+  Version tree_min_version;
 };
 
 // The names or patterns of the channels that each limited site carries (cluster/site_channels.h).

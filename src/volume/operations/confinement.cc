@@ -82,7 +82,7 @@ class QueryRules {
     ROWAN_ASSIGN_OR_RETURN(Answer answer, answer_query_());
     VolumeMap& map = tree_.volume().map;
     std::erase_if(std::get<std::vector<SnapshotInfo>>(answer), [&](const SnapshotInfo& snapshot) {
-      return !IsLinked(FindVisibleInode(map, snapshot.version, tree_.root()));
+      return tree_.PrecedesGrant(snapshot.version) || !IsLinked(FindVisibleInode(map, snapshot.version, tree_.root()));
     });
     return answer;
   }

@@ -34,11 +34,12 @@ bool HasDirectory(VolumeMap& map, Version snapshot, InodeId id, absl::FunctionRe
 bool GrantedTree::Contains(InodeId inode) {
   const BranchTag tag = GetBranchTag(inode);
   if (!snapshot_ && !tag) return ContainsLiveInode(inode);
+  if (snapshot_ && PrecedesGrant(snapshot_)) return false;
   InodeId top = root_;
   if (tag) {
     // A branch overlays the whole volume, whatever its directory is.
     const Branch* branch = snapshot_ || GetLiveSnapshot() ? nullptr : volume_.map.FindOpenBranch(tag);
-    if (branch == nullptr || !ContainsLiveInode(branch->root)) return false;
+    if (branch == nullptr || PrecedesGrant(branch->base) || !ContainsLiveInode(branch->root)) return false;
     top = AddBranchTag(tag, branch->root);
   }
   return HasDirectory(volume_.map, snapshot_, inode,

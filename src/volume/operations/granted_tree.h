@@ -2,7 +2,7 @@
 //
 // A directory is inside if the grant's root is among its ancestors, and a file if one of its recorded names is in such
 // a directory (link_names.h). An inode of a snapshot or branch must have been inside there, and neither it nor one of
-// those ancestors may be linked outside now.
+// those ancestors may be linked outside now. A snapshot or branch from before the grant has nothing inside.
 #pragma once
 
 #include "volume/map/live_volume.h"
@@ -13,11 +13,13 @@ namespace rowan::volume {
 class GrantedTree {
  public:
   // `snapshot` is one of the volume's history, or Version() for the live volume and its branches.
-  GrantedTree(LiveVolume& volume, InodeId root, Version snapshot = {})
-      : volume_(volume), root_(root), snapshot_(snapshot) {}
+  // `min_version` is Grant::tree_min_version.
+  GrantedTree(LiveVolume& volume, InodeId root, Version snapshot = {}, Version min_version = {})
+      : volume_(volume), root_(root), snapshot_(snapshot), min_version_(min_version) {}
 
   InodeId root() const { return root_; }
   Version snapshot() const { return snapshot_; }
+  bool PrecedesGrant(Version version) const { return version < min_version_; }
   LiveVolume& volume() const { return volume_; }
 
   bool Contains(InodeId inode);
@@ -38,6 +40,7 @@ class GrantedTree {
   LiveVolume& volume_;
   const InodeId root_;
   const Version snapshot_;
+  const Version min_version_;
   InodeId last_contained_directory_;  // Of the live volume.
 };
 

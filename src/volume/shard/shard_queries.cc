@@ -56,7 +56,8 @@ Result<Answer> AnswerPermittedQuery(LiveVolume& volume, const ViewQuery& query) 
                     : AnswerLiveQuery(volume, query.query);
   };
   if (!query.tree_root) return answer_query();
-  return AnswerConfinedQuery(GrantedTree(volume, query.tree_root, snapshot), query.query, answer_query);
+  return AnswerConfinedQuery(GrantedTree(volume, query.tree_root, snapshot, query.tree_min_version), query.query,
+                             answer_query);
 }
 
 // For VersionedAnswer::change_version. Whatever binds a name to an inode changes that inode, and whatever removes a

@@ -309,5 +309,28 @@ TEST_F(ConfinementTest, TransactionsOnOtherDirectoriesAreHidden) {
               ElementsAre(testing::Field(&TransactionInfo::id, inside.id)));
 }
 
+TEST_F(ConfinementTest, SnapshotsAndTransactionsFromBeforeTheGrantAreHidden) {
+  const Version old_snapshot = shard_.CreateSnapshot("old");
+  const TestTransaction old_transaction = Begin(shard_, {shot_});
+  Run(RemoveEntry{shot_, "frame"});
+  const Version grant_version = shard_.GetVersion();
+  const Version new_snapshot = shard_.CreateSnapshot("new");
+  const TestTransaction new_transaction = Begin(shard_, {shot_});
+  const auto get_view = [&](Version snapshot = {}) {
+    const auto answer_query = [&](ViewQuery query) {
+      query.tree_root = shot_;
+      query.tree_min_version = grant_version;
+      return shard_.state->queries().AnswerQuery(query);
+    };
+    return TestView{answer_query, snapshot};
+  };
+  EXPECT_EQ(get_view(old_snapshot).RunQuery(GetExtentsQuery{frame_, {0, 1}}).code(), kStale);
+  EXPECT_EQ(get_view(old_snapshot).RunQuery(ReadDirectoryQuery{shot_}).code(), kStale);
+  EXPECT_EQ(get_view().RunQuery(GetExtentsQuery{old_transaction.Map(frame_), {0, 1}}).code(), kStale);
+  EXPECT_TRUE(get_view(new_snapshot).RunQuery(ReadDirectoryQuery{shot_}).ok());
+  EXPECT_TRUE(get_view().RunQuery(ReadDirectoryQuery{new_transaction.root}).ok());
+  EXPECT_THAT(*get_view().RunQuery(ListSnapshotsQuery()), ElementsAre(testing::Field(&SnapshotInfo::name, "new")));
+}
+
 }  // namespace
 }  // namespace rowan
