@@ -28,6 +28,21 @@ The first version reported a close only under a file's newest name, so `--path` 
 
 A transaction's paths are stored below its root, because that can be renamed before the commit.
 
+## Transactions beside other writers
+
+A branch records events with the paths of its view. Others can change those paths without a conflict, and the replayed events were then wrong
+([export-4](bugs/directories/export-4.md), [export-6](bugs/directories/export-6.md)).
+
+| Option | Result |
+|---|---|
+| Resolve each event's directory at the commit | It does not cover a temporary name, and must undo the branch's own later renames. Not built. |
+| A gap whenever another has changed any name below the root | Each outside change must find the transactions above it. A transaction on a busy volume's root would always cost followers a full scan. Not built. |
+| **The validation compares the names that the events depend on** | These are the base's path of each inode that the branch has stored, and the names that it has removed. If one differs from the live one, a gap replaces the events. Changes outside transactions cost nothing. |
+
+A branch has no record of a name that it has created and removed, so each removal adds a row. Only a directory that both sides have changed needs
+those rows, and more than 4,096 of them count as a difference. The gap covers the whole volume if a changed file has hard links.
+`ChangeFeedModelTest` also fails if a quarter of its commits have a gap.
+
 ## Cost
 
 The leader's CPU time per imported file, each with two events, on a machine with three runnable processes per core. Four alternating imports of 20,000 files took

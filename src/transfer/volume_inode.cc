@@ -93,7 +93,7 @@ class VolumeInode final : public TreeInode {
     ROWAN_CO_RETURN_IF_ERROR(CheckNewName(name));
     const Attributes& expected = metadata.attributes;
     // A later import of another tree to this path ends the import's own mark, so the empty file needs one too.
-    const bool is_open = S_ISREG(expected.mode) && expected.size > 0;
+    const bool is_open = S_ISREG(expected.mode);
     is_modified_ = true;
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
                               co_await Mutate(CreateInode{.directory = id(),

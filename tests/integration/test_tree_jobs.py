@@ -179,6 +179,15 @@ def test_feed_continues_from_a_cursor_under_a_grant(shots_cluster):
     assert run_rowan("volume", "changes", "other", config=config, check=False).returncode == 1
 
 
+def test_imported_empty_file_has_a_close_event(shots_cluster):
+    shots_cluster.run("volume", "changes", "shots")
+    (shots_cluster.root / "delivery").mkdir()
+    (shots_cluster.root / "delivery/done").touch()
+    shots_cluster.run("import", shots_cluster.root / "delivery", "shots")
+    *events, _ = map(json.loads, shots_cluster.run("--json", "volume", "changes", "shots").stdout.splitlines())
+    assert [(event["event"], event["path"]) for event in events] == [("create", "/done"), ("close", "/done")]
+
+
 def test_commands_wait_for_the_upgrade_and_then_work_on_old_data(create_cluster, fuse):
     with start_archived_cluster(create_cluster, "format-4") as cluster:
         cluster.run("volume", "create", "files")

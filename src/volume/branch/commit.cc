@@ -2,6 +2,7 @@
 
 #include "volume/backup/staged_changes.h"
 #include "volume/branch/branch_deletion.h"
+#include "volume/branch/branch_events.h"
 #include "volume/branch/branch_merger.h"
 #include "volume/branch/branch_validator.h"
 #include "volume/branch/commit_log.h"
@@ -55,7 +56,11 @@ bool Validate(const OperationContext& context, CommitProgress& commit, InodeId r
     validator.ReportRevert();
     commit.cursor = kEndRecordKey;
   }
-  VisitRecords(volume, commit, kRecordsPerCommitStep, [&](const RecordKey& key) { return validator.Check(key); });
+  VisitRecords(volume, commit, kRecordsPerCommitStep, [&](const RecordKey& key) {
+    std::optional<size_t> work_count = validator.Check(key);
+    if (work_count) *work_count += CheckBranchEvents(context, commit, key);
+    return work_count;
+  });
   if (commit.cursor != kEndRecordKey && commit.problems.size() < kMaxCommitProblems) return false;
   if (commit.problems.empty()) validator.CheckMappedFiles();
   if (commit.problems.empty()) return true;
@@ -75,7 +80,10 @@ bool Merge(const OperationContext& context, CommitProgress& commit, size_t budge
   uint64_t& index = commit.merged_audit_record_count;
   if (!has_merged_records && transaction.audit_record_count > budget) return false;
   for (; budget > 0 && index < transaction.audit_record_count; --budget) {
-    MoveBranchAuditRecord(context, transaction.id, index++);
+    MoveBranchAuditRecord(context, transaction.id, index++, [&](std::string path) {
+      return context.feature_version >= kFeatureVersion6 ? TranslateBranchPath(volume, commit.tag, std::move(path))
+                                                         : path;
+    });
   }
   return index == transaction.audit_record_count;
 }
@@ -154,7 +162,7 @@ Status AdvanceCommit(const OperationContext& context, const AdvanceCommitCommand
   commit.phase = CommitPhase::kPublishing;
   if (!command.may_publish) return {};
   Publish(volume, commit);
-  ReserveBranchEvents(context, tag);
+  ReserveBranchEvents(context, commit);
   return {};
 }
 

@@ -37,6 +37,11 @@ struct CommitProgress {
   // Of kMerging.
   uint64_t merged_audit_record_count = 0;
   bool has_changed_extents = false;  // Of a file that was visible before.
+
+  static constexpr size_t kBaseFieldCount = 8;
+  // Of kValidating, for the change feed (branch_events.h). Feature version 6.
+  bool has_obsolete_events = false;
+  bool has_hard_links = false;  // Of a changed file, whose other names may be outside the branch's root.
 };
 
 struct TransactionTable {

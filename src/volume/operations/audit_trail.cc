@@ -116,10 +116,16 @@ void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
                      EncodeToString(record));
 }
 
-void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index) {
+void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index,
+                           absl::FunctionRef<std::string(std::string)> translate_path) {
   WriteBehindStore& store = context.volume.store();
   const Key key = context.volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction, index);
   if (std::optional<AuditRecord> record = LoadStored<AuditRecord>(store, key)) {
+    for (std::string* path : {&record->path, &record->target_path}) {
+      if (std::string live_path = translate_path(*path); live_path != *path) {
+        *path = AbbreviatePath(std::move(live_path));
+      }
+    }
     StoreAuditRecord(context, *std::move(record));
   }
   store.Delete(key);

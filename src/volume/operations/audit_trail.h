@@ -5,6 +5,8 @@
 // snapshots, reverts and mirrors neither copy nor change them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "rpc/schema/audit.h"
 #include "volume/operations/operations.h"
 
@@ -21,7 +23,9 @@ std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_vi
 void AppendAuditRecord(const OperationContext& context, AuditRecord record);
 
 // A record of an operation on a branch waits there. This appends it when the transaction commits, with that time.
-void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index);
+// `translate_path` returns the live path for one of the branch.
+void MoveBranchAuditRecord(const OperationContext& context, TransactionId transaction, uint64_t index,
+                           absl::FunctionRef<std::string(std::string)> translate_path);
 // Appends a record under a current name of `inode`, if IsAuditing and `inode` has a link.
 void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record);
 

@@ -24,6 +24,20 @@ Key MakeBranchEventKey(const LiveVolume& volume, TransactionId transaction, uint
   return volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction, VolumeTable::kChangeEvents, index);
 }
 
+// As the events, these rows are deleted with the branch. `suffix` is an untagged directory, and then a cookie.
+Key MakeRemovedNameKey(const LiveVolume& volume, BranchTag tag, auto... suffix) {
+  const TransactionId transaction = volume.header.transactions.open_transactions.at(tag).id;
+  return volume.MakeKey(VolumeTable::kBranchAuditRecords, transaction, VolumeTable::kBranchRecords, suffix...);
+}
+
+void RecordRemovedName(const OperationContext& context, const Link& link) {
+  if (!context.branch || context.feature_version < kFeatureVersion6 || link.target == nullptr) return;
+  LiveVolume& volume = context.volume;
+  const InodeId directory = RemoveBranchTag(link.directory->value.id());
+  if (volume.header.map.branches.branches.at(context.branch).IsNew(directory)) return;
+  volume.store().Put(MakeRemovedNameKey(volume, context.branch, directory, ComputeCookie(directory, link.name)), "");
+}
+
 uint64_t GetChargedBytes(const ChangeEvent& event) {
   return kFixedEventBytes + event.path.size() + event.target_path.size() + event.reason.size();
 }
@@ -123,6 +137,8 @@ OperationResult ApplyOperation(const OperationContext& context, const KeepChange
 void RecordLinkEvent(const OperationContext& context, ChangeKind kind, const Inode& inode, const Link& link,
                      const Link* target) {
   if (!IsRecordingChanges(context.volume)) return;
+  RecordRemovedName(context, link);
+  if (target != nullptr) RecordRemovedName(context, *target);
   std::optional<std::string> path = BuildPath(context, link.directory->value.id(), link.name);
   std::optional<std::string> target_path =
       target != nullptr ? BuildPath(context, target->directory->value.id(), target->name) : "";
@@ -153,7 +169,18 @@ void RecordGap(const OperationContext& context, std::string reason) {
   }
 }
 
-void ReserveBranchEvents(const OperationContext& context, BranchTag tag) {
+std::vector<uint64_t> ListRemovedNames(LiveVolume& volume, BranchTag tag, InodeId directory, size_t max_count) {
+  std::vector<uint64_t> cookies;
+  const Key prefix = MakeRemovedNameKey(volume, tag, directory);
+  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view) {
+    cookies.push_back(KeyReader(key.substr(prefix.view().size())).ReadInteger());
+    return cookies.size() < max_count;
+  });
+  return cookies;
+}
+
+void ReserveBranchEvents(const OperationContext& context, const CommitProgress& commit) {
+  const BranchTag tag = commit.tag;
   LiveVolume& volume = context.volume;
   VolumeHeader& header = volume.header;
   ChangeFeedState& feed = header.map.change_feed;
@@ -161,12 +188,15 @@ void ReserveBranchEvents(const OperationContext& context, BranchTag tag) {
   const OpenTransaction& transaction = header.transactions.open_transactions.at(tag);
   const Branch& branch = header.map.branches.branches.at(tag);
   std::string path = BuildDirectoryPath(volume, branch.root, kRootInode).value_or("");
+  const auto append_gap = [&](std::string reason) {
+    AppendEvent(context, MakeGap(commit.has_hard_links ? "" : path, std::move(reason)));
+  };
   if (branch.base < feed.start_version) {
-    return AppendEvent(context,
-                       MakeGap(std::move(path), "a transaction that began before the recording was committed"));
+    return append_gap("a transaction that began before the recording was committed");
   }
   const uint64_t count = transaction.change_event_count;
   if (count == 0) return;
+  if (commit.has_obsolete_events) return append_gap("others changed names that a committed transaction had used");
   const uint64_t index =
       ReserveAuditIndexes(feed.events, context.time, count, transaction.change_event_bytes + count * path.size());
   feed.reservations[transaction.id] = {index, index, index + count, std::move(path), header.version, context.time};

@@ -3,7 +3,7 @@
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 
-#include "unit/volume/test_shard.h"
+#include "unit/volume/test_transactions.h"
 #include "volume/map/keys.h"
 #include "volume/operations/audit_state.h"
 
@@ -203,6 +203,29 @@ TEST_F(AuditTrailTest, LongPathsAreAbbreviatedAndTheOldestRecordsMakeRoom) {
   EXPECT_GE(kept_bytes, volume::kMaxAuditBytes * 0.97);
   ReclaimAll();
   EXPECT_EQ(CountStoredRecords(), page.end_index - page.first_index);
+}
+
+TEST_F(AuditTrailTest, RecordsOfATransactionHaveTheMovesOfOthersButNotItsLaterOwn) {
+  for (const bool allows_single_entry : {true, false}) {
+    const std::string top = fmt::format("top-{}", allows_single_entry);
+    const InodeId root = Create("asset", S_IFDIR | 0777, Create("unmoved", S_IFDIR | 0777));
+    const InodeId wip = Create("wip", S_IFDIR | 0777, root);
+    const InodeId cache = Create("cache", S_IFDIR | 0777, wip);
+    Create("tile", S_IFREG | 0644, cache);
+    const TestTransaction transaction = Begin(*this, {root});
+    Change(RemoveEntry{transaction.Map(cache), "tile"});
+    Change(RenameEntry{transaction.Map(wip), "cache", transaction.Map(wip), "empty"});
+    Change(RenameEntry{kRootInode, "unmoved", kRootInode, top});
+    Change(RenameEntry{root, "wip", root, "final"});
+    Change(CommitTransaction{transaction.id});
+    const uint64_t start_index = ReadPage().end_index;
+    while (AdvanceCommit(*this, allows_single_entry)) {
+    }
+    const std::string directory = fmt::format("/{}/asset/final/", top);
+    EXPECT_THAT(ReadPage(start_index).records,
+                ElementsAre(testing::Field(&AuditRecord::path, directory + "cache/tile"),
+                            IsRename(kRename, directory + "cache", directory + "empty")));
+  }
 }
 
 }  // namespace
