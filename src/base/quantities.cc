@@ -64,6 +64,11 @@ Result<Duration> ParseDuration(std::string_view text) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid duration {:?}: expected a value such as 30, 500ms or 24h",
                      text);
   }
+  if (quantity->unit == "m" && text.find('M') != text.npos) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "ambiguous duration {:?}: write {:g}m for minutes, or {:g}d for months of 30 days", text,
+                     quantity->number, 30 * quantity->number);
+  }
   const long double nanoseconds = quantity->number * kUnits.at(quantity->unit).count();
   if (nanoseconds > kMaxDuration.count()) {
     return MakeError(ErrorCode::kInvalidArgument, "duration {:?} exceeds 100 years", text);

@@ -11,7 +11,7 @@ constexpr std::string_view kMirroredReleasePrefix = "release-";
 
 // It stays restorable for a day, even if the source has purged its own.
 void DeleteCopy(const OperationContext& context, const std::string& name) {
-  std::ignore = SetSnapshotDeleted(context, {.name = name, .is_deleted = true});
+  std::ignore = SetSnapshotDeleted(context, {.name = name, .is_deleted = true}, /*is_mirror_round=*/true);
 }
 
 // In `local_versions`, Version() stands for the live volume.

@@ -183,7 +183,8 @@ Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& comm
   return {};
 }
 
-Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDeletedCommand& command) {
+Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDeletedCommand& command,
+                          bool is_mirror_round) {
   LiveVolume& volume = context.volume;
   VolumeHeader& header = volume.header;
   const std::string source_key = MakeSnapshotKey(volume, command.name, !command.is_deleted);
@@ -206,9 +207,18 @@ Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDele
   }
   std::optional<NamedSnapshot> displaced = renames_target ? std::nullopt : target;
   if (!displaced && command.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
+    const auto is_protected = [&](const NamedSnapshot& snapshot) {
+      return context.feature_version >= kFeatureVersion6 && !(is_mirror_round && snapshot.source_version);
+    };
     displaced = std::ranges::min(LoadNamedSnapshots(volume, /*lists_deleted=*/true), {}, [&](const auto& snapshot) {
-      return std::pair(!MayChangeSnapshot(command, snapshot), snapshot.deletion_time);
+      return std::tuple(is_protected(snapshot), !MayChangeSnapshot(command, snapshot), snapshot.deletion_time);
     });
+    if (is_protected(*displaced)) {
+      return MakeError(ErrorCode::kNoSpace,
+                       "the volume has the limit of {} deleted snapshots that can be restored; wait until one expires, "
+                       "or as an administrator pass --purge or run `rowan snapshot purge`",
+                       kMaxDeletedSnapshots);
+    }
   }
   if (displaced && !MayChangeSnapshot(command, *displaced)) {
     return MakeError(ErrorCode::kPermissionDenied,

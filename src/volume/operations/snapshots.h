@@ -39,7 +39,10 @@ Version AddNamedSnapshot(const OperationContext& context, NamedSnapshot snapshot
 Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotCommand& command);
 // kNotFound if the name does not exist.
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& command);
-Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDeletedCommand& command);
+// kNoSpace at the limit of deleted snapshots. A mirror round, which must keep up with the purges of its source, then
+// purges the oldest deleted copy of a source's snapshot instead.
+Status SetSnapshotDeleted(const OperationContext& context, const SetSnapshotDeletedCommand& command,
+                          bool is_mirror_round = false);
 // Ends the deleted snapshots that were deleted at least `min_age` before `time`.
 void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age);
 Status PurgeDeletedSnapshot(LiveVolume& volume, const std::string& name);

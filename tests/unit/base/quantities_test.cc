@@ -29,6 +29,10 @@ TEST(QuantitiesTest, ParsesDurations) {
   EXPECT_EQ(*ParseDuration("1.5"), 1500ms);
   EXPECT_EQ(*ParseDuration("250ms"), 250ms);
   EXPECT_EQ(*ParseDuration("2D"), 48h);
+  EXPECT_EQ(*ParseDuration("6m"), 6min);
+  EXPECT_EQ(*ParseDuration("6MS"), 6ms);
+  EXPECT_EQ(ParseDuration("6M").status().message,
+            "ambiguous duration \"6M\": write 6m for minutes, or 180d for months of 30 days");
   for (const char* text : {"", "-1", "soon", "1y", "99999999d"}) EXPECT_FALSE(ParseDuration(text).ok()) << text;
 }
 

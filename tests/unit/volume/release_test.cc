@@ -159,5 +159,19 @@ TEST_F(ReleaseTest, MalformedPageHasNoEffect) {
   EXPECT_FALSE(site_.replica->IsObjectReferenced(object));
 }
 
+TEST(DeletedSnapshotTest, DeletionBeyondTheLimitPurgesNothing) {
+  TestShard shard;
+  const auto set_deleted = [&](int index, bool is_deleted) {
+    const SetSnapshotDeletedCommand command{.volume = kVolume, .name = std::to_string(index), .is_deleted = is_deleted};
+    return shard.Apply(command).code();
+  };
+  for (int index = 0; index <= 1024; ++index) {
+    shard.CreateSnapshot(std::to_string(index));
+    ASSERT_EQ(set_deleted(index, true), index < 1024 ? ErrorCode::kOk : ErrorCode::kNoSpace);
+  }
+  EXPECT_EQ(set_deleted(0, false), ErrorCode::kOk);
+  EXPECT_EQ(set_deleted(1024, true), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace rowan
