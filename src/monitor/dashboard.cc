@@ -1,5 +1,7 @@
 #include "monitor/dashboard.h"
 
+#include <openssl/crypto.h>
+
 #include <nlohmann/json.hpp>
 
 #include "catalog/state/names.h"
@@ -16,10 +18,17 @@ namespace {
 constexpr Duration kSampleInterval = 1s;
 constexpr size_t kHistoryLength = 600;
 constexpr size_t kRowLimit = 8;
+constexpr std::string_view kTokenRemedy = "open the address with the token that `rowan dashboard` has printed";
 
 HttpResponse CreateJsonResponse(const Json& json) {
   // A problem may quote a file name, which need not be valid UTF-8.
   return {.content_type = "application/json", .body = json.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+// That of an unfinished file or of an idle transaction. The other kinds of notices are about whole volumes or stores.
+bool MayQuotePath(const Problem& problem) {
+  return problem.severity == Severity::kNotice &&
+         (problem.kind == ProblemKind::kPublishBlocked || problem.kind == ProblemKind::kOther);
 }
 
 // Includes the current release, those that are staging, and the older ones that hosts use.
@@ -160,16 +169,17 @@ HttpResponse CreateTargetsResponse(const ClusterSample& sample) {
 }  // namespace
 
 Dashboard::Dashboard(Runtime& runtime, ClusterSampler& sampler, HttpServer& server)
-    : runtime_(runtime), sampler_(sampler) {
+    : runtime_(runtime),
+      sampler_(sampler),
+      token_(fmt::format("{:016x}{:016x}", runtime.GetRandom(), runtime.GetRandom())) {
   for (const PageAsset& asset : kPageAssets) {
     server.AddHandler(asset.path, [&asset] { return HttpResponse{.content_type = asset.type, .body = asset.content}; });
   }
-  server.AddHandler("/state.json", [this] { return CreateStateResponse(); });
+  server.AddQueryHandler("/state.json", [this](std::string query) { return CreateStateResponse(std::move(query)); });
   server.AddHandler("/metrics", [this] { return CreateMetricsResponse(sampler_.sample()); });
   server.AddHandler("/health", [this] { return CreateHealthResponse(sampler_.sample()); });
   server.AddHandler("/targets", [this] { return CreateTargetsResponse(sampler_.sample()); });
-  server.AddQueryHandler("/usage.json",
-                         [this](std::string query) { return CreateUsageResponse(sampler_, std::move(query)); });
+  server.AddQueryHandler("/usage.json", [this](std::string query) { return AnswerUsageRequest(std::move(query)); });
   tasks_.Spawn(SamplePeriodically());
 }
 
@@ -183,13 +193,29 @@ Task<> Dashboard::SamplePeriodically() {
   }
 }
 
-HttpResponse Dashboard::CreateStateResponse() const {
+bool Dashboard::HasToken(std::string_view query) const {
+  const std::string token = ParseQueryParameters(query)["token"];
+  return token.size() == token_.size() && CRYPTO_memcmp(token.data(), token_.data(), token.size()) == 0;
+}
+
+Task<HttpResponse> Dashboard::AnswerUsageRequest(std::string query) {
+  if (HasToken(query)) co_return co_await CreateUsageResponse(sampler_, ParseQueryParameters(query));
+  co_return HttpResponse{.status_code = 403, .body = fmt::format("to see directories, {}\n", kTokenRemedy)};
+}
+
+Task<HttpResponse> Dashboard::CreateStateResponse(std::string query) const {
   const ClusterSample& sample = sampler_.sample();
+  ClusterStatus status = sample.status;
+  for (Problem& problem : status.findings) {
+    if (!MayQuotePath(problem) || HasToken(query)) continue;
+    problem.description =
+        fmt::format("a notice of the kind {} is hidden; {}", GetProblemKindName(problem.kind), kTokenRemedy);
+  }
   Json json{{"time", ConvertToSeconds(sample.time)},
             {"version", ROWAN_VERSION},
             {"catalog_error", sample.catalog_error.ok() ? Json() : Json(sample.catalog_error.ToString())},
             {"electing", sample.is_electing},
-            {"status", ConvertToJson(sample.status)},
+            {"status", ConvertToJson(status)},
             {"load", ConvertLoadToJson(sample, kRowLimit)},
             {"volumes_by_bytes", ConvertLoadToJson(sample, kRowLimit, LoadOrder::kBytes)["volumes"]},
             {"channels", Json::array()},
@@ -209,7 +235,7 @@ HttpResponse Dashboard::CreateStateResponse() const {
     json["history"].emplace_back(point.load ? ConvertToJson(*point.load) : Json())["time"] =
         ConvertToSeconds(point.time);
   }
-  return CreateJsonResponse(json);
+  co_return CreateJsonResponse(json);
 }
 
 }  // namespace rowan

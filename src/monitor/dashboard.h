@@ -1,5 +1,7 @@
 // The cluster's HTTP endpoints: the status page and its data, /metrics, /health, and /targets, which lists the nodes'
 // own endpoints for Prometheus. Only /usage.json asks the cluster; the others are answered from the last sample.
+//
+// Only a request with the parameter `token` gets names of files and directories, which their permissions may hide.
 #pragma once
 
 #include <deque>
@@ -15,6 +17,8 @@ class Dashboard {
   // `server` must not serve requests after this object is destroyed.
   Dashboard(Runtime& runtime, ClusterSampler& sampler, HttpServer& server);
 
+  const std::string& token() const { return token_; }
+
  private:
   struct HistoryPoint {
     WallTime time{};
@@ -22,10 +26,13 @@ class Dashboard {
   };
 
   Task<> SamplePeriodically();
-  HttpResponse CreateStateResponse() const;
+  bool HasToken(std::string_view query) const;
+  Task<HttpResponse> CreateStateResponse(std::string query) const;
+  Task<HttpResponse> AnswerUsageRequest(std::string query);
 
   Runtime& runtime_;
   ClusterSampler& sampler_;
+  const std::string token_;
   std::deque<HistoryPoint> history_;
   TaskGroup tasks_;
 };

@@ -42,12 +42,17 @@ Task<Result<std::string>> FormatUsage(ClusterSampler& sampler, std::string volum
 
 }  // namespace
 
-Task<HttpResponse> CreateUsageResponse(ClusterSampler& sampler, std::string query) {
-  std::map<std::string, std::string> parameters{{"directory", fmt::to_string(kRootInode.value())}};
-  for (const std::string& parameter : std::vector<std::string>(absl::StrSplit(query, '&'))) {
+QueryParameters ParseQueryParameters(std::string_view query) {
+  QueryParameters parameters;
+  for (const std::string& parameter : std::vector<std::string>(absl::StrSplit(std::string(query), '&'))) {
     const std::pair<std::string, std::string> pair = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     parameters[pair.first] = pair.second;
   }
+  return parameters;
+}
+
+Task<HttpResponse> CreateUsageResponse(ClusterSampler& sampler, QueryParameters parameters) {
+  parameters.try_emplace("directory", fmt::to_string(kRootInode.value()));
   const Result<uint64_t> directory = ParseCount(parameters["directory"], UINT64_MAX);
   if (!directory.ok()) {
     co_return HttpResponse{.status_code = 400, .body = fmt::format("directory: {}\n", directory.status())};

@@ -6,7 +6,10 @@
 
 namespace rowan {
 
+using QueryParameters = std::map<std::string, std::string>;
+
 // `query` is what follows the question mark.
-Task<HttpResponse> CreateUsageResponse(ClusterSampler& sampler, std::string query);
+QueryParameters ParseQueryParameters(std::string_view query);
+Task<HttpResponse> CreateUsageResponse(ClusterSampler& sampler, QueryParameters parameters);
 
 }  // namespace rowan

@@ -9,6 +9,7 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 import threading
 from collections import Counter
 from pathlib import Path
@@ -41,7 +42,7 @@ def cluster(create_cluster):
 def start_dashboard(cluster):
     process = subprocess.Popen([ROWAN_BINARY, "--config", cluster.config, "dashboard", "--listen", "127.0.0.1:0"],
                                stdout=subprocess.PIPE, text=True)
-    process.url = re.search(r"http://\S+/", process.stdout.readline())[0]
+    process.url, process.token = re.search(r"(http://\S+/)(?:#token=(\w+))?", process.stdout.readline()).groups()
     yield process
     process.terminate()
     assert process.wait(timeout=30) == 0
@@ -178,7 +179,7 @@ def test_page_descends_into_directories(cluster, dashboard, browser):
     (source / "<b>props" / "chair" / "texture").write_bytes(bytes(2 * MIB))
     (source / "notes").write_bytes(bytes(MIB))
     cluster.run("import", source, "assets")
-    browser.get(dashboard.url)
+    browser.get(f"{dashboard.url}#token={dashboard.token}")
 
     def click_button(selector):
         browser.execute_script("document.querySelector(arguments[0]).click()", selector)
@@ -189,8 +190,25 @@ def test_page_descends_into_directories(cluster, dashboard, browser):
     assert get_text(browser, "treemap-path") == "All volumes / assets / <b>props / chair"
     click_button("#treemap-path button")
     wait_until(lambda: get_text(browser, "treemap").startswith("assets"))
-    assert fetch(dashboard.url + "usage.json?volume=absent")[0] == 404
-    assert fetch(dashboard.url + "usage.json?volume=assets&directory=x")[0] == 400
+    usage_url = f"{dashboard.url}usage.json?token={dashboard.token}"
+    assert fetch(usage_url + "&volume=absent")[0] == 404
+    assert fetch(usage_url + "&volume=assets&directory=x")[0] == 400
+
+
+def test_names_of_directories_and_files_need_the_token(cluster, dashboard, fuse):
+    cluster.run("release", "publish", "assets")
+    mount = cluster.mount("assets").path
+    (mount / "sequel").mkdir(mode=0o700)
+    script = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'x'); os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", script, mount / "sequel/poster"])
+    for path in ("usage.json?volume=assets&", "state.json?"):
+        wait_until(lambda: "sequel" in fetch(f"{dashboard.url}{path}token={dashboard.token}")[1], path)
+        for query in ("", "token=", "token=" + "0" * 32):
+            assert "sequel" not in fetch(dashboard.url + path + query)[1]
+    assert fetch(dashboard.url + "usage.json?volume=assets")[0] == 403
+    for path in ("metrics", "health", "targets"):
+        assert "sequel" not in fetch(dashboard.url + path)[1]
+    assert fetch_metrics(dashboard.url)['rowan_cluster_findings{kind="publish_blocked"}'] == 1
 
 
 def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, browser):
@@ -316,7 +334,7 @@ def test_page_separates_numbers_at_1024_pixels(dashboard, browser):
 
 def wait_for_notice(cluster, dashboard, browser, kind, expected_text):
     """Waits until the page, `rowan status` and the metrics agree on a notice, for which an alert exists."""
-    browser.get(dashboard.url)
+    browser.get(dashboard.url + (f"#token={dashboard.token}" if kind == "publish_blocked" else ""))
     wait_until(lambda: expected_text in get_text(browser, "problems"), f"the page shows {expected_text!r}")
     assert get_text(browser, "verdict") != "Healthy"
     findings = cluster.run_json("status")["findings"]

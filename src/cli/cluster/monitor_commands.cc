@@ -131,7 +131,7 @@ struct DashboardArguments {
 
   void Declare(Command& command) {
     command.AddParameter("--listen HOST:PORT", address,
-                         "Where to serve, without authentication (default 127.0.0.1:7080; port 0 selects a free one)");
+                         "Where to serve, without TLS (default 127.0.0.1:7080; port 0 selects a free one)");
   }
 };
 
@@ -144,7 +144,8 @@ Status RunDashboard(const GlobalOptions& options, const DashboardArguments& argu
   ROWAN_ASSIGN_OR_RETURN(const auto server, HttpServer::Listen(runtime, arguments.address));
   const Dashboard dashboard(runtime, *sampler, *server);
   const std::string url = fmt::format("http://{}/", server->address());
-  PrintResult(options, {{"url", url}}, fmt::format("The status page is at {} until you stop this command.", url));
+  PrintResult(options, {{"url", url}, {"token", dashboard.token()}},
+              fmt::format("The status page is at {}#token={} until you stop this command.", url, dashboard.token()));
   runtime.Run(runtime.WaitForTerminationSignal());
   return {};
 }

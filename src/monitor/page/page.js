@@ -1,6 +1,9 @@
 // Renders state.json. Text enters the page only as text nodes, never as markup.
 "use strict";
 
+// The token is in the fragment of the page's address, which the browser sends to no server.
+const getToken = () => new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
+
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const CHART = {width: 400, height: 130, left: 58, top: 6, bottom: 112, minimumSeconds: 60};
@@ -289,7 +292,8 @@ function renderState(state) {
 
 async function refreshPage() {
   try {
-    const response = await fetch("state.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    const response = await fetch(`state.json?${new URLSearchParams({token: getToken()})}`,
+                                 {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     renderState(await response.json());
   } catch (error) {
     renderVerdict("Disconnected", "gray",

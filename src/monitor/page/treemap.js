@@ -69,7 +69,8 @@ function renderDirectoryTreemap(usage) {
 
 async function refreshDirectoryTreemap() {
   const requestNumber = treemap.requestCount;
-  const parameters = new URLSearchParams({volume: treemap.path[0].name, directory: treemap.path.at(-1).directory});
+  const parameters = new URLSearchParams({volume: treemap.path[0].name, directory: treemap.path.at(-1).directory,
+                                          token: getToken()});
   try {
     const response = await fetch(`usage.json?${parameters}`, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     const text = await response.text();
