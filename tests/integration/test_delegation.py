@@ -160,6 +160,18 @@ def test_issued_certificates_are_listed_with_their_state(cluster):
     assert_refused(cluster.run, {"access certificates render": 'no certificate named "render"'})
 
 
+def test_publisher_cannot_hold_cancel_or_drop_a_volume_without_a_grant(cluster, run_pipeline):
+    cluster.run("release", "publish", "nightly", "assets", "secret")
+    cluster.run("release", "publish", "nightly", "--candidate")
+    add_grant(cluster, "--volume", "assets")
+    add_grant(cluster, "--channel", "nightly", "--publish", "--force")
+    commands = ("release hold nightly 1 mine", "release cancel nightly", "release publish nightly --drop secret")
+    assert_refused(run_pipeline, dict.fromkeys(commands, 'volume "secret"'))
+    add_grant(cluster, "--volume", "secret")
+    for command in commands:
+        run_pipeline(*command.split())
+
+
 def test_recovery_commands_of_a_mirror_restore_delegated_grants(cluster, create_cluster):
     cluster.run("release", "publish", "nightly", "assets", "secret")
     add_grant(cluster, "--volume", "as*", "--snapshot")

@@ -1,5 +1,7 @@
 """Candidates: releases that test jobs can pin before they are current."""
 
+import os
+
 import pytest
 
 from harness import wait_until
@@ -67,3 +69,23 @@ def test_superseded_candidate_lasts_while_it_is_pinned_and_no_rollback_returns_t
     assert get_states(channel) == {1: "active", 2: "retiring", 3: "active", 4: "current"}
     assert job.communicate("\n", timeout=60)[0] == "untested"
     channel.wait_until_retired(2)
+
+
+def test_candidate_is_not_activated_while_no_running_site_has_it(create_cluster):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    cluster.run("node", "add", "site", "site-1", "--set", "site.staging_rate=64K")
+    cluster.run("volume", "create", "assets")
+    cluster.run("release", "publish", "assets")
+    cluster.kill_nodes("site-1")
+    (cluster.root / "texture").write_bytes(os.urandom(64 << 20))
+    cluster.run("import", cluster.root / "texture", "assets:texture")
+    cluster.run("release", "publish", "assets", "--candidate")
+    cluster.kill_nodes("site-0")
+    cluster.start_node("site-1")
+    wait_until(lambda: [node["state"] for node in cluster.run_json("status")["nodes"] if node["role"] == "site"]
+               == ["down", "up"], "only site-1 runs")
+    result = cluster.run("release", "activate", "assets", 2, check=False)
+    assert result.returncode != 0 and "running sites" in result.stderr
+    cluster.kill_nodes("site-1")
+    cluster.start_node("site-0")
+    wait_until(lambda: cluster.run("release", "activate", "assets", 2, check=False).returncode == 0, "it is activated")

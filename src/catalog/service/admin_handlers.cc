@@ -20,6 +20,8 @@ namespace rowan {
 namespace {
 
 constexpr Duration kVolumeCreationTimeout = 5s;
+// A new leader of the catalog has yet to learn what the sites have staged.
+constexpr Duration kSiteReportTimeout = 3s;
 
 // The log entry for each request.
 auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodesCommand>(request); }
@@ -68,6 +70,28 @@ template <typename Request>
 Status LogRefusal(const std::string& caller_name, const Request& request, Status refusal) {
   if (!refusal.ok() && !IsRetryable(refusal.code)) LogRequest(caller_name, request, refusal);
   return refusal;
+}
+
+// These resolve `request`, and check the grants of a client on the volumes that it concerns.
+Status PrepareReleaseRequest(const CatalogState& state, const PeerIdentity& peer, PublishReleaseRequest& request) {
+  if (peer.role != Role::kClient) return ResolveRequest(state, request);
+  ROWAN_RETURN_IF_ERROR(AuthorizeDrops(state, peer.name, request));
+  ROWAN_RETURN_IF_ERROR(ResolveRequest(state, request));
+  return AuthorizeSources(state, peer.name, request);
+}
+
+Status PrepareReleaseRequest(const CatalogState& state, const PeerIdentity& peer, CancelPublishRequest& request) {
+  return peer.role == Role::kClient ? AuthorizeCancellation(state, peer.name, request.channel) : Status();
+}
+
+template <typename Request>
+Status PrepareReleaseRequest(const CatalogState& state, const PeerIdentity& peer, Request& request) {
+  if constexpr (std::is_same_v<Request, RollBackReleaseRequest>) ROWAN_RETURN_IF_ERROR(ResolveRequest(state, request));
+  if constexpr (std::is_same_v<Request, SetReleaseHoldRequest>) {
+    // A client may remove its own hold even after it has lost a grant.
+    if (!request.is_held) return {};
+  }
+  return peer.role == Role::kClient ? AuthorizeRelease(state, peer.name, {request.channel, request.number}) : Status();
 }
 
 }  // namespace
@@ -121,17 +145,45 @@ template <typename Request>
 Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Request request) {
   const Semaphore::Permit permit = co_await publish_mutex_.Acquire();
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
-  Status refusal;
-  if constexpr (!std::is_same_v<Request, ActivateCandidateRequest>) refusal = ResolveRequest(replica_.state(), request);
-  if (refusal.ok() && peer.role == Role::kClient) {
-    if constexpr (std::is_same_v<Request, PublishReleaseRequest>) {
-      refusal = AuthorizeSources(replica_.state(), peer.name, request);
-    } else {
-      refusal = AuthorizeRelease(replica_.state(), peer.name, {request.channel, request.number});
+  Status refusal = PrepareReleaseRequest(replica_.state(), peer, request);
+  if constexpr (std::is_same_v<Request, ActivateCandidateRequest>) {
+    const TimePoint deadline = replica_.runtime().Now() + kSiteReportTimeout;
+    const ReleaseKey key{request.channel, request.number};
+    while (refusal.ok() && !CheckCandidateIsStaged(key).ok() &&
+           co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline)) {
+      ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
     }
+    if (refusal.ok()) refusal = CheckCandidateIsStaged(key);
   }
   if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
   co_return co_await RecordRefusal(peer, std::move(request), std::move(refusal));
+}
+
+Status AdminHandlers::CheckCandidateIsStaged(const ReleaseKey& key) const {
+  const CatalogState& state = replica_.state();
+  const auto channel = state.channels.find(key.channel);
+  if (channel == state.channels.end() || !channel->second.releases.contains(key.number)) return {};
+  const ReleaseRecord& record = channel->second.releases.at(key.number);
+  if (!record.is_candidate || record.state == ReleaseState::kStaging || channel->second.IsObsolete(key.number)) {
+    return {};
+  }
+  // As in a publish, a site whose disk is unwritable counts towards neither side.
+  std::set<std::string> unwritable_names;
+  for (const auto& [id, node] : state.topology.nodes) {
+    const NodeReport* report = monitor_.FindRecentReport(id);
+    if (report != nullptr && report->is_disk_unwritable) unwritable_names.insert(node.name);
+  }
+  const std::vector<SiteReleaseStatus> sites = staging_.GetSiteStatuses(key);
+  const auto staged_count =
+      std::ranges::count_if(sites, [](const auto& site) { return site.is_live && site.is_staged; });
+  const auto awaited_count = std::ranges::count_if(sites, [&](const auto& site) {
+    return site.is_live && !site.is_staged && !unwritable_names.contains(site.site_name);
+  });
+  if (sites.empty() || staged_count > awaited_count) return {};
+  return MakeError(ErrorCode::kBusy,
+                   "cannot activate release {} of channel {:?}: {} of {} running sites have it, which is no majority; "
+                   "wait for them in `rowan release status`",
+                   key.number, key.channel, staged_count, staged_count + awaited_count);
 }
 
 template <typename Request, NodeState kState>
@@ -464,8 +516,8 @@ void AdminHandlers::RegisterHandlers() {
   register_forwarded.operator()<PublishReleaseRequest, &AdminHandlers::HandlePublish<PublishReleaseRequest>>();
   register_forwarded.operator()<RollBackReleaseRequest, &AdminHandlers::HandlePublish<RollBackReleaseRequest>>();
   register_forwarded.operator()<ActivateCandidateRequest, &AdminHandlers::HandlePublish<ActivateCandidateRequest>>();
-  register_forwarded.operator()<CancelPublishRequest, &AdminHandlers::HandleMutation<CancelPublishRequest>>();
-  register_forwarded.operator()<SetReleaseHoldRequest, &AdminHandlers::HandleMutation<SetReleaseHoldRequest>>();
+  register_forwarded.operator()<CancelPublishRequest, &AdminHandlers::HandlePublish<CancelPublishRequest>>();
+  register_forwarded.operator()<SetReleaseHoldRequest, &AdminHandlers::HandlePublish<SetReleaseHoldRequest>>();
   register_forwarded.operator()<ListChannelsRequest, &AdminHandlers::HandleQuery<ListChannelsRequest>>();
   register_forwarded.operator()<GetPublishStatusRequest, &AdminHandlers::HandleGetPublishStatus>();
 }

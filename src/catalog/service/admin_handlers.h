@@ -33,9 +33,12 @@ class AdminHandlers {
   Task<Result<Empty>> HandleMutation(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<VolumeInfo>> HandleVolumeMutation(const PeerIdentity& peer, Request request);
-  // For a publish or a rollback.
+  // For a request that changes a channel's releases, and that a client may send.
   template <typename Request>
   Task<Result<Empty>> HandlePublish(const PeerIdentity& peer, Request request);
+  // kBusy if `key` is a candidate that most running sites lack: they may have changed since its publish. The state
+  // machine decides every other case.
+  Status CheckCandidateIsStaged(const ReleaseKey& key) const;
   // For a drain or a removal.
   template <typename Request, NodeState kState>
   Task<Result<Empty>> HandleNodeStateChange(const PeerIdentity& peer, Request request);

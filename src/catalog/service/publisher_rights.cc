@@ -41,4 +41,28 @@ Status AuthorizeRelease(const CatalogState& state, const std::string& client_nam
   return {};
 }
 
+Status AuthorizeDrops(const CatalogState& state, const std::string& client_name, const PublishReleaseRequest& request) {
+  for (const std::string& volume_name : request.dropped_volumes) {
+    ROWAN_RETURN_IF_ERROR(CheckMayPublishVolume(state.topology.grants, client_name, volume_name));
+  }
+  return {};
+}
+
+Status AuthorizeCancellation(const CatalogState& state, const std::string& client_name, const std::string& channel) {
+  for (const auto& [index, publish] : state.pending_publishes) {
+    if (publish.channel != channel) continue;
+    for (const SnapshotSource& source : publish.sources) {
+      ROWAN_RETURN_IF_ERROR(CheckMayPublishVolume(state.topology.grants, client_name, source.volume.name));
+    }
+  }
+  const auto found = state.channels.find(channel);
+  if (found == state.channels.end()) return {};
+  for (const auto& [number, record] : found->second.releases) {
+    if (record.state == ReleaseState::kStaging || (record.is_candidate && !found->second.IsObsolete(number))) {
+      ROWAN_RETURN_IF_ERROR(AuthorizeRelease(state, client_name, {channel, number}));
+    }
+  }
+  return {};
+}
+
 }  // namespace rowan
