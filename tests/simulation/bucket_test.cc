@@ -323,6 +323,7 @@ TEST_F(BucketCopyTest, FullBucketCanBeTakenOverAndFreed) {
   };
   CutPowerAndRestart(cluster_->ListNodes());
   RemoveFiles(2);
+  ASSERT_TRUE(WaitUntil([&] { return Run(cluster_->CallNode("store-1", GetStoreStatusRequest{})).ok(); }));
   for (int count = 0; count < 40; ++count) TakeOver();
   EXPECT_TRUE(WaitUntil([&] { return MeasureBucket() == 0; }));
 }
