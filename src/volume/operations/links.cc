@@ -98,8 +98,9 @@ Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint
                        .size = S_ISDIR(mode) ? kDirectorySize : 0,
                        .access_time = context.time,
                        .modification_time = context.time};
-  if (context.feature_version >= kFeatureVersion6)
+  if (context.feature_version >= kFeatureVersion6) {
     inode->attributes.creation_stamp = GetCreationStamp(context.volume.header);
+  }
   return inode;
 }
 
