@@ -33,7 +33,7 @@ stalled one delays the write of a mapping's dirty pages, which the limit of 200 
 **One flush per save.** With both copies written for every save, the next save queued behind the second flush. (Halving that did not fix
 [the slow writes after a takeover](bugs/floors/slow-writes-after-takeover.md).) A volume's floor now overwrites only the older copy, and the reader takes the higher floor, so the record needs no sequence.
 Opening and closing a session write both, so 0.4, which reads only the first, finds the floor after an unmount. A new process begins with the
-first copy, whichever is older: if a crash tears exactly that write, of less than one sector, the floor is that of the save before.
+older copy too ([floor-torn-first-write](bugs/floors/floor-torn-first-write.md)).
 
 **One direct write per save.** That "one flush" was still two: each save opened its file with `O_CREAT`, and the disk layer then flushes the
 directory. It also called `fstat`, and wrote through the page cache, in a second hop to a worker. The copies now stay open for 5 s at a time, and a

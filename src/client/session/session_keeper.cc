@@ -45,6 +45,8 @@ SessionKeeper::SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientO
         if (session_ && entry.session == session_->id()) session_->AbandonMutation(entry.sequence, entry.opens_file);
       }) {
   if (!reader_.view().snapshot) reader_.SetBarrier(this);
+  state_file_.SetRankFunction<SavedState>(
+      [volume = volume_.id](const SavedState& state) { return state.volume == volume ? state.floor.value() : 0; });
 }
 
 SessionKeeper::~SessionKeeper() { reader_.SetBarrier(nullptr); }

@@ -31,16 +31,31 @@ Task<> ReserveStateSpace(Disk& disk) {
   if (!status.ok()) LogWarning("cannot reserve space in the state directory: {}", status);
 }
 
+Task<Result<std::string>> StateFile::ReadCopy(size_t copy_index) {
+  Result<std::string> bytes = co_await LoadRecordBytes(runtime_.disk(), GetCopyPath(copy_index));
+  has_read_copies_ = true;
+  ranks_[copy_index] = bytes.ok() && get_rank_ ? get_rank_(*bytes) : std::nullopt;
+  co_return bytes;
+}
+
+// The backup counts only beside a first copy, so that is written first unless it is intact and newer.
+Task<size_t> StateFile::FindOlderCopy() {
+  if (get_rank_ && !has_read_copies_) {
+    for (const size_t copy_index : {0, 1}) std::ignore = co_await ReadCopy(copy_index);
+  }
+  co_return ranks_[0] > ranks_[1] ? 1 : 0;
+}
+
 Task<Result<std::vector<std::string>>> StateFile::LoadBytes() {
   std::vector<std::string> copies;
   if (const auto inherited = record_.Inherit<std::string>()) co_return std::vector(1, *inherited);
-  for (const std::string& path : {path_, GetBackupPath()}) {
-    Result<std::string> bytes = co_await LoadRecordBytes(runtime_.disk(), path);
+  for (const size_t copy_index : {0, 1}) {
+    Result<std::string> bytes = co_await ReadCopy(copy_index);
     // Without a backup, the first Save has not completed.
     if (bytes.code() == ErrorCode::kNotFound) break;
     if (bytes.ok()) {
       copies.push_back(*std::move(bytes));
-    } else if (bytes.code() == ErrorCode::kCorrupt && (path == path_ || !copies.empty())) {
+    } else if (bytes.code() == ErrorCode::kCorrupt && (copy_index == 0 || !copies.empty())) {
       LogWarning("ignoring one copy of the client state: {}", bytes.status());
     } else {
       co_return MakeError(ErrorCode::kIoError,
@@ -115,7 +130,8 @@ Task<> StateFile::CloseFilesAfterDelay() {
 
 // The other copy is not touched until this one is whole.
 Task<> StateFile::WriteNextCopy(const std::string& bytes) {
-  const size_t copy_index = std::exchange(next_copy_index_, 1 - next_copy_index_);
+  const size_t copy_index = next_copy_index_ ? *next_copy_index_ : co_await FindOlderCopy();
+  next_copy_index_ = 1 - copy_index;
   const std::string path = GetCopyPath(copy_index);
   write_start_time_ = runtime_.Now();
   while (true) {

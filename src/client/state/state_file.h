@@ -5,7 +5,9 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,6 +62,15 @@ class StateFile {
                            timeout);
   }
 
+  // For a file that SaveOneCopy writes. The first write then replaces the copy whose value has the lower rank.
+  template <typename T>
+  void SetRankFunction(std::function<uint64_t(const T&)> get_rank) {
+    get_rank_ = [get_rank](const std::string& bytes) {
+      const Result<T> value = Decode<T>(bytes);
+      return value.ok() ? std::optional(get_rank(*value)) : std::nullopt;
+    };
+  }
+
   // Whether later writes use OverwriteRecordPage, which makes them faster but unreadable for release 0.4.
   void SetPadded(bool is_padded) { is_padded_ = is_padded; }
 
@@ -88,6 +99,9 @@ class StateFile {
   std::string GetCopyPath(size_t copy_index) const { return copy_index == 0 ? path_ : GetBackupPath(); }
   Task<Status> TryWriteCopy(size_t copy_index, const std::string& bytes);
   Task<> CloseFilesAfterDelay();
+  // Reads a copy, and sets its entry of `ranks_`.
+  Task<Result<std::string>> ReadCopy(size_t copy_index);
+  Task<size_t> FindOlderCopy();
   Task<> WriteNextCopy(const std::string& bytes);
   Task<> RunWriter();
 
@@ -100,7 +114,10 @@ class StateFile {
   uint64_t one_copy_sequence_ = 0;
   uint64_t both_copies_sequence_ = 0;
   uint64_t required_both_copies_sequence_ = 0;
-  size_t next_copy_index_ = 0;
+  std::function<std::optional<uint64_t>(const std::string&)> get_rank_;
+  std::array<std::optional<uint64_t>, 2> ranks_;  // Before the first write. Empty for a copy that is not intact.
+  bool has_read_copies_ = false;
+  std::optional<size_t> next_copy_index_;
   bool is_padded_ = false;
   Durability durability_ = Durability::kSynced;
   std::array<std::shared_ptr<File>, 2> files_;  // By copy index; null while closed.

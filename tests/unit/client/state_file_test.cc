@@ -18,6 +18,7 @@ class StateFileTest : public testing::Test {
     file_.reset();
     host_.CutPower();
     file_.emplace(host_.runtime(), "floor").SetPadded(true);
+    file_->SetRankFunction<uint64_t>(std::identity());
   }
   Status SaveOneCopy(uint64_t value) { return simulator_.Run(file_->SaveOneCopy(value, 5s)); }
   std::vector<uint64_t> LoadAfterPowerLoss() {
@@ -36,6 +37,17 @@ class StateFileTest : public testing::Test {
 TEST_F(StateFileTest, PaddedCopiesKeepTheLastTwoValues) {
   for (const uint64_t value : {1UL, 2UL, 300UL, 4UL, UINT64_MAX}) ASSERT_EQ(SaveOneCopy(value), Status());
   EXPECT_THAT(LoadAfterPowerLoss(), UnorderedElementsAre(4, UINT64_MAX));
+}
+
+// A crash can tear the copy that is being written. A successor of a mount's process saves without loading.
+TEST_F(StateFileTest, FirstSaveOfAProcessKeepsTheNewestCopy) {
+  ASSERT_EQ(SaveOneCopy(1), Status());
+  for (uint64_t value = 2; value < 10; ++value) {
+    RestartHost();
+    if (value >= 6) ASSERT_TRUE(simulator_.Run(file_->LoadCopies<uint64_t>()).ok());
+    ASSERT_EQ(SaveOneCopy(value), Status());
+    EXPECT_THAT(LoadAfterPowerLoss(), UnorderedElementsAre(value - 1, value));
+  }
 }
 
 TEST_F(StateFileTest, UnpaddedSaveRestoresTheFormatOfRelease04) {
