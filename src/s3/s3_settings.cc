@@ -46,6 +46,8 @@ Result<S3Url> ParseS3Url(std::string_view url) {
   }
   S3Url parsed{match[1], match[4].length() == 0 ? "" : match[4].str().substr(1) + "/"};
   const std::string host = match[2];
+  parsed.is_sent_in_clear =
+      url.starts_with("http:") && !std::regex_match(host, std::regex(R"(localhost|127(\.\d{1,3}){3}|\[::1\])"));
   if (std::smatch region;
       std::regex_match(host, region, std::regex(R"(s3\.(?:dualstack\.)?([a-z0-9-]+)\.amazonaws\.com(\.cn)?)"))) {
     parsed.region = region[1];

@@ -9,9 +9,10 @@
 namespace rowan {
 
 struct S3Url {
-  std::string bucket_url;  // SCHEME://HOST[:PORT]/BUCKET
-  std::string prefix;      // Empty, or it ends with a slash.
-  std::string region;      // The one that an Amazon host name contains; otherwise empty.
+  std::string bucket_url;         // SCHEME://HOST[:PORT]/BUCKET
+  std::string prefix;             // Empty, or it ends with a slash.
+  std::string region;             // The one that an Amazon host name contains; otherwise empty.
+  bool is_sent_in_clear = false;  // The scheme is http, and the host is not a loopback address.
 };
 
 // Accepts http[s]://HOST[:PORT]/BUCKET[/PREFIX], with a path that needs no percent-encoding.

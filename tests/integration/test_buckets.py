@@ -311,3 +311,12 @@ def test_recall_of_a_clone_includes_its_snapshots(create_cluster, fuse, server, 
     cluster.run("snapshot", "create", "sequel", "approved")
     (cluster.mount("sequel").path / "plate").unlink()
     assert cluster.run_json("volume", "recall", "sequel")["recalled_bytes"] == MIB
+
+
+def test_url_without_tls_needs_an_option(create_cluster, tmp_path):
+    """The credentials are missing, so no request is made."""
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    arguments = ["storage-class", "add", "archive", "--s3", "http://s3.invalid/shows",
+                 "--credentials", tmp_path / "missing"]
+    assert "pass --allow-http" in cluster.run(*arguments, check=False).stderr
+    assert str(tmp_path / "missing") in cluster.run(*arguments, "--allow-http", check=False).stderr

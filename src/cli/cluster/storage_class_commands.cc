@@ -26,6 +26,7 @@ struct AccessArguments {
   std::string credentials_path;
   std::string region;
   std::string ca_path;
+  bool allows_http = false;
 
   void Declare(Command& command) {
     command.AddParameter("CLASS", name, "The class");
@@ -34,6 +35,7 @@ struct AccessArguments {
     command.AddParameter("--region REGION", region, "Default: that of an Amazon URL, or us-east-1");
     command.AddParameter("--ca FILE", ca_path,
                          "The PEM certificates to trust, instead of those of the stores' machines");
+    command.AddFlag("--allow-http", allows_http, "Accept an http:// URL of another machine, which has no TLS");
   }
 
   bool IsEmpty() const { return url.empty() && credentials_path.empty() && region.empty() && ca_path.empty(); }
@@ -42,6 +44,12 @@ struct AccessArguments {
   Status UpdateAccess(S3Access& access) const {
     if (!url.empty()) {
       ROWAN_ASSIGN_OR_RETURN(const S3Url parsed, ParseS3Url(url));
+      if (parsed.is_sent_in_clear && !allows_http) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "--s3 {:?} has no TLS, so others on the network could read a session token and forge the "
+                         "server's answers; use https://, or pass --allow-http",
+                         url);
+      }
       access.url = url;
       if (!parsed.region.empty()) access.region = parsed.region;
     }

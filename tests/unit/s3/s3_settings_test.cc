@@ -20,6 +20,15 @@ TEST(S3SettingsTest, SplitsAUrl) {
   EXPECT_EQ(plain_url->region, "");
 }
 
+TEST(S3SettingsTest, OnlyHttpBeyondLoopbackIsSentInClear) {
+  for (const char* url : {"https://host/shows", "http://127.0.0.1:80/a", "http://localhost/a", "http://[::1]/a"}) {
+    EXPECT_FALSE(ParseS3Url(url)->is_sent_in_clear) << url;
+  }
+  for (const char* url : {"http://host/shows", "http://127.0.0.1.example/a", "http://localhost.example/a"}) {
+    EXPECT_TRUE(ParseS3Url(url)->is_sent_in_clear) << url;
+  }
+}
+
 TEST(S3SettingsTest, RefusesAUrlThatCannotBeSigned) {
   for (const char* url : {"s3://shows", "https://host", "https://host/", "file:///etc/x", "https://host/shows/a b",
                           "https://host/shows/../other", "https://host/shows//a", "https://host/shows/%41"}) {
