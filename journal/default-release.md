@@ -27,4 +27,5 @@ Changes before `cluster upgrade` were not told apart. A volume that has any sinc
 
 ## What remains
 
-A person can still declare too early. The `release publish` of 0.5 does not ask for the check, so a client that has not been upgraded publishes as before.
+A person can still declare too early. At first, "y" on a terminal also published what others had written while the question waited; the command now checks again, and asks again if the
+list has changed. A change between that check and the snapshot is still included. The `release publish` of 0.5 does not ask for the check, so a client that has not been upgraded publishes as before.

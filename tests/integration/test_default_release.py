@@ -103,3 +103,25 @@ def test_terminal_is_asked(channel, answer, expected_releases):
     assert b'"/version"' in output and b"[y/N]" in output
     assert (result.returncode == 0) == (answer == b"y\n")
     assert channel.list_releases() == expected_releases
+
+
+def test_terminal_is_asked_again_about_a_change_during_the_question(channel):
+    (channel.source / "version").write_text("2")
+    controller, terminal = pty.openpty()
+    command = [ROWAN_BINARY, "--config", channel.cluster.config, "release", "publish", "assets"]
+    with subprocess.Popen(command, stdin=terminal, stderr=terminal) as publisher, open(controller, "r+b", 0) as stream:
+        os.close(terminal)
+
+        def read_question():
+            output = b""
+            while b"[y/N]" not in output:
+                output += stream.read(65536)
+            return output
+
+        assert b'"/tile"' not in read_question()
+        (channel.source / "tile").write_text("half")
+        stream.write(b"y\n")
+        assert b'"/tile"' in read_question()
+        stream.write(b"n\n")
+        assert publisher.wait(120) == 1
+    assert channel.list_releases() == [1]

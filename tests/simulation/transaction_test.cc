@@ -1,6 +1,7 @@
 // The leader's part in transactions: leases, recalls, and commits that outlast a leader or a shard.
 #include <sys/stat.h>
 
+#include "rpc/schema/backup.h"
 #include "simulation/scenario.h"
 
 namespace rowan {
@@ -59,6 +60,67 @@ class TransactionTest : public ScenarioTest {
     }
   }
 };
+
+class MergeSpaceTest : public TransactionTest {
+ protected:
+  // Their xattrs have 12 MB.
+  std::vector<InodeId> CreateLargeRecords(SimulatedClient& client, InodeId directory) {
+    std::vector<InodeId> files;
+    for (int index = 0; index < 200; ++index) {
+      files.push_back(
+          Run(client.volume().Mutate(CreateInode{directory, std::to_string(index), S_IFREG}))->attributes->inode);
+      EXPECT_THAT(Run(client.volume().Mutate(SetXattr{files.back(), "user.a", std::string(60'000, 'a')})), IsOk());
+    }
+    return files;
+  }
+  // Leaves about `byte_count` above the headroom, which is a fifth of the capacity.
+  void LimitMetaDisks(int64_t byte_count) {
+    cluster_->RunFor(30s);  // For a checkpoint.
+    for (const std::string& node : cluster_->ListNodes(NodeKind::kMeta)) {
+      const DiskSpace space = *Run(GetHost(node).runtime().disk().GetSpace());
+      GetHost(node).SetDiskCapacity((space.total_bytes - space.available_bytes + byte_count) / 4 * 5);
+    }
+    cluster_->RunFor(5s);
+  }
+};
+
+TEST_F(MergeSpaceTest, CommitThatDoesNotFitIsRefusedAndCanBeRepeated) {
+  SimulatedClient& client = MountVolume();
+  const Transaction transaction = Begin(client);
+  CreateLargeRecords(client, transaction.root);
+  LimitMetaDisks(6 * kMiB);
+  const TransactionInfo info = Commit(client, transaction.id);
+  ASSERT_EQ(info.state, TransactionState::kOpen);
+  EXPECT_THAT(DescribeRefusal(info).message, testing::HasSubstr("on the meta servers' disks"));
+  LimitMetaDisks(kGiB);
+  EXPECT_EQ(Commit(client, transaction.id).state, TransactionState::kCommitted);
+}
+
+TEST_F(MergeSpaceTest, RevertThatDoesNotFitIsRefusedAndCanBeRepeated) {
+  SimulatedClient& client = MountVolume();
+  const std::vector<InodeId> files = CreateLargeRecords(client, kRootInode);
+  ASSERT_THAT(Run(cluster_->CallVolume(CreateSnapshotRequest{volume_.group, volume_.id, "monday"})), IsOk());
+  for (const InodeId file : files) ASSERT_THAT(Run(client.volume().Mutate(SetXattr{file, "user.a", "b"})), IsOk());
+  const RevertVolumeRequest request{volume_.group, volume_.id, "monday", "before"};
+  LimitMetaDisks(6 * kMiB);
+  EXPECT_EQ(Run(cluster_->CallVolume(request)).code(), ErrorCode::kNoSpace);
+  LimitMetaDisks(kGiB);
+  EXPECT_THAT(Run(cluster_->CallVolume(request)), IsOk());
+}
+
+TEST_F(MergeSpaceTest, TransactionDeletesFilesOnNearlyFullDisks) {
+  SimulatedClient& client = MountVolume();
+  CreateLargeRecords(client, kRootInode);
+  // Each limit makes the servers free what they can, such as their logs, so one is not enough.
+  for (int round = 0; round < 3; ++round) LimitMetaDisks(-1 * int64_t{kMiB});
+  ASSERT_EQ(Run(client.CreateFile("new")).code(), ErrorCode::kNoSpace);
+  const Result<MutationResult> begun = Run(client.volume().Mutate(BeginTransaction{kRootInode}));
+  ASSERT_THAT(begun, IsOk());
+  const InodeId root = begun->attributes->inode;
+  EXPECT_EQ(Run(client.volume().Mutate(CreateInode{root, "new", S_IFREG})).code(), ErrorCode::kNoSpace);
+  ASSERT_THAT(Run(client.volume().Mutate(RemoveEntry{root, "0"})), IsOk());
+  EXPECT_EQ(Commit(client, TransactionId(begun->version.value())).state, TransactionState::kCommitted);
+}
 
 class TransactionSizeTest : public TransactionTest, public testing::WithParamInterface<size_t> {};
 

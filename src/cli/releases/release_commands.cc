@@ -167,13 +167,18 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
       request.only_paths.push_back({volume_name, *location.path});
     }
   }
-  const Status status = SendPublish(options, *admin, request);
   // The question needs somebody who sees it.
-  if (!status.message.ends_with(kUncommittedChangeAdvice) || isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) {
-    return status;
+  const bool has_terminal = isatty(STDIN_FILENO) != 0 && isatty(STDERR_FILENO) != 0;
+  // Others may write while the question waits, so it is repeated until the answer is about the present list.
+  for (std::string confirmed_message;;) {
+    Status status = SendPublish(options, *admin, request);
+    if (!has_terminal || !status.message.ends_with(kUncommittedChangeAdvice)) return status;
+    if (status.message == confirmed_message) break;
+    const std::string refusal = status.message.substr(0, status.message.size() - kUncommittedChangeAdvice.size());
+    ROWAN_RETURN_IF_ERROR(
+        ConfirmAction(refusal + "\nAre these changes complete? Publish them?", /*is_confirmed=*/false));
+    confirmed_message = std::move(status.message);
   }
-  const std::string refusal = status.message.substr(0, status.message.size() - kUncommittedChangeAdvice.size());
-  ROWAN_RETURN_IF_ERROR(ConfirmAction(refusal + "\nAre these changes complete? Publish them?", /*is_confirmed=*/false));
   request.refuses_uncommitted_changes = false;
   return SendPublish(options, *admin, std::move(request));
 }

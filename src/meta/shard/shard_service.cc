@@ -3,6 +3,7 @@
 #include "cluster/clock_poll.h"
 #include "meta/shard/request_log.h"
 #include "meta/snapshots/composite_builder.h"
+#include "meta/snapshots/merge_space.h"
 #include "rpc/schema/clone.h"
 #include "rpc/schema/load_details.h"
 #include "rpc/schema/revision.h"
@@ -65,7 +66,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       recaller(context, shard, class_mover, archiver),
       volume_mover(context, shard, *leases),
       backup_worker(context, shard, *leases, *recalls, *cuts),
-      transaction_worker(context.runtime, shard, *leases, *recalls),
+      transaction_worker(context, shard, *leases, *recalls),
       tree_job_worker(context.runtime, shard, *leases, *recalls) {}
 
 ShardService::Leadership::~Leadership() {
@@ -265,6 +266,9 @@ Task<Result<typename Request::Response>> ShardService::HandleBackupProposal(cons
     if (std::holds_alternative<ApplyMirrorChanges>(request.step) && shard_.group().IsSpaceLow()) {
       co_return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
     }
+  }
+  if constexpr (std::is_same_v<Request, RevertVolumeRequest>) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckRevertSpace(context_, shard_, ConvertFields<Command>(request)));
   }
   auto response = co_await HandleProposal<Request, Command>(peer, std::move(request));
   if (IsLeading()) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "meta/snapshots/merge_space.h"
 
 namespace rowan {
 namespace {
@@ -47,8 +48,21 @@ bool BackupWorker::HasWork(VolumeId volume) {
 // After a failure, the next tick tries again.
 Task<> BackupWorker::ServeVolume(VolumeId volume) {
   Status status;
+  std::optional<bool> is_large_revert;  // It is estimated once space is low, which pauses a large one (merge_space.h).
   while (status.ok() && HasWork(volume)) {
     const std::optional<volume::Revert> revert = shard_.state().backups().FindState(volume)->revert;
+    if (!revert || revert->phase != volume::RevertPhase::kRestoringRecords) is_large_revert.reset();
+    if (revert && revert->phase == volume::RevertPhase::kRestoringRecords && shard_.group().IsSpaceLow() &&
+        is_large_revert.value_or(true)) {
+      if (is_large_revert) {
+        co_await context_.runtime.Sleep(kTick);
+        continue;
+      }
+      const Result<uint64_t> byte_count = co_await EstimateRevertBytes(context_, shard_, volume, revert->target);
+      status = byte_count.status();
+      is_large_revert = !byte_count.ok() || *byte_count >= kMinLargeMergeBytes;
+      continue;
+    }
     Task<Status> step = revert ? ProposeRevertStep(volume, revert->phase) : ProposeScheduledSnapshot(volume);
     if (!revert || revert->phase == volume::RevertPhase::kRecallingLeases) {
       step = cuts_.RunCut(volume, InodeId(), std::move(step));

@@ -2,6 +2,7 @@
 
 #include "lease/lease_keys.h"
 #include "meta/shard/tree_leases.h"
+#include "meta/snapshots/merge_space.h"
 #include "rpc/schema/transaction_support.h"
 
 namespace rowan {
@@ -20,8 +21,13 @@ std::vector<LeaseKey> ListInodeKeys(VolumeId volume, InodeId inode) {
 
 }  // namespace
 
-TransactionWorker::TransactionWorker(Runtime& runtime, Shard& shard, LeaseAuthority& leases, RecallManager& recalls)
-    : runtime_(runtime), shard_(shard), leases_(leases), recalls_(recalls), term_(shard.group().GetLeaderTerm()) {
+TransactionWorker::TransactionWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls)
+    : context_(context),
+      runtime_(context.runtime),
+      shard_(shard),
+      leases_(leases),
+      recalls_(recalls),
+      term_(shard.group().GetLeaderTerm()) {
   tasks_.Spawn(Run());
 }
 
@@ -50,12 +56,30 @@ void TransactionWorker::StartWork(VolumeId volume) {
 }
 
 Task<> TransactionWorker::RunCommits(VolumeId volume) {
+  CommitSize size;
   while (const std::optional<volume::NextCommitStep> step = shard_.state().transactions().FindNextStep(volume)) {
     ++runtime_.metrics().GetValue("shard_transaction_steps_total");
-    if (!(co_await RunStep(*step)).ok()) co_await runtime_.Sleep(kRetryInterval);
+    if (!(co_await RunStepIfItFits(*step, size)).ok()) co_await runtime_.Sleep(kRetryInterval);
     StartWork(volume);
   }
   committing_volumes_.erase(volume);
+}
+
+Task<Status> TransactionWorker::RunStepIfItFits(volume::NextCommitStep step, CommitSize& size) {
+  AdvanceCommitCommand& command = step.command;
+  if (command.phase > volume::CommitPhase::kMerging) co_return co_await RunStep(step);
+  if (size.request_version != command.request_version) {
+    ROWAN_CO_ASSIGN_OR_RETURN(size.byte_count,
+                              co_await EstimateCommitBytes(context_, shard_, command.volume, GetBranchTag(step.root)));
+    size.request_version = command.request_version;
+  }
+  if (step.is_first && shard_.GetFeatureVersion() >= kFeatureVersion6 &&
+      !co_await HasRoomForMerge(context_, shard_.group().id(), size.byte_count)) {
+    command.required_disk_bytes = size.byte_count;
+    co_return (co_await shard_.ProposeInTerm(term_, command)).status();
+  }
+  if (size.byte_count >= kMinLargeMergeBytes && shard_.group().IsSpaceLow()) co_return MakeError(ErrorCode::kNoSpace);
+  co_return co_await RunStep(step);
 }
 
 Task<Status> TransactionWorker::RunStep(volume::NextCommitStep step) {

@@ -13,7 +13,7 @@ namespace rowan {
 class TransactionWorker {
  public:
   // Lives for one term.
-  TransactionWorker(Runtime& runtime, Shard& shard, LeaseAuthority& leases, RecallManager& recalls);
+  TransactionWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls);
 
   // Call it after `mutations` have applied. It starts the work that they ask for, instead of at the next tick.
   void HandleMutations(std::span<const Mutation> mutations);
@@ -22,6 +22,14 @@ class TransactionWorker {
   Task<> Run();
   void StartWork(VolumeId volume);
   Task<> RunCommits(VolumeId volume);
+  // The estimated size of the commit of `request_version`.
+  struct CommitSize {
+    Version request_version;
+    uint64_t byte_count = 0;
+  };
+
+  // Runs `step`, or refuses or delays its commit for lack of space (merge_space.h). Keeps `size` up to date.
+  Task<Status> RunStepIfItFits(volume::NextCommitStep step, CommitSize& size);
   Task<Status> RunStep(volume::NextCommitStep step);
   // Returns nothing if there are too many inodes to revoke their leases one by one.
   Task<Result<std::optional<std::vector<LeaseKey>>>> ListClaimedKeys(VolumeId volume, InodeId root);
@@ -30,6 +38,7 @@ class TransactionWorker {
   template <typename Command>
   Task<Status> ProposeChange(Command command, std::vector<LeaseKey> keys);
 
+  NodeContext context_;
   Runtime& runtime_;
   Shard& shard_;
   LeaseAuthority& leases_;

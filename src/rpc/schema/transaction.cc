@@ -2,11 +2,20 @@
 
 #include <algorithm>
 
+#include "base/quantities.h"
+
 namespace rowan {
 namespace {
 
-std::string_view DescribeProblem(CommitProblemKind kind) {
-  switch (kind) {
+std::string DescribeProblem(const CommitProblem& problem) {
+  if (problem.required_disk_bytes != 0) {
+    return fmt::format(
+        "needs {} on the meta servers' disks, which lack that room; free space there and commit again, or abort and "
+        "use "
+        "smaller transactions",
+        FormatSize(problem.required_disk_bytes));
+  }
+  switch (problem.kind) {
     case CommitProblemKind::kOpenForWriting:
       return "is open for writing";
     case CommitProblemKind::kUnfinished:
@@ -41,7 +50,7 @@ Status DescribeRefusal(const TransactionInfo& transaction) {
                            "transaction {} was not committed:", transaction.id);
   for (const CommitProblem& problem : problems) {
     const char* const separator = &problem == problems.data() ? "" : ";";
-    error.message += fmt::format("{} {:?} {}", separator, problem.path, DescribeProblem(problem.kind));
+    error.message += fmt::format("{} {:?} {}", separator, problem.path, DescribeProblem(problem));
   }
   if (problems.size() == kMaxCommitProblems) error.message += "; and possibly more";
   return error;

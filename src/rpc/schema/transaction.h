@@ -59,6 +59,10 @@ struct CommitProblem {
   CommitProblemKind kind = CommitProblemKind::kChanged;
   std::string path;  // From the volume's root, as the transaction sees it.
 
+  static constexpr size_t kBaseFieldCount = 2;
+  // If set, with kQuotaExceeded: the meta servers' disks lack room for this many bytes. Feature version 6.
+  uint64_t required_disk_bytes = 0;
+
   bool operator==(const CommitProblem&) const = default;
 };
 

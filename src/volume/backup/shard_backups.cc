@@ -5,6 +5,7 @@
 #include "volume/backup/mirror_target.h"
 #include "volume/backup/revert.h"
 #include "volume/backup/snapshot_schedule.h"
+#include "volume/branch/merge_size.h"
 #include "volume/operations/snapshots.h"
 #include "volume/shard/live_shard.h"
 
@@ -77,6 +78,19 @@ size_t ShardBackups::TouchRecords(const AdvanceRevertCommand& command) {
 const BackupState* ShardBackups::FindState(VolumeId id) {
   const auto found = shard_.volumes.find(id);
   return found != shard_.volumes.end() ? &found->second.header.backup : nullptr;
+}
+
+Version ShardBackups::FindRevertTarget(const RevertVolumeCommand& command) {
+  const Result<LiveVolume*> volume = shard_.FindVolume(command.volume);
+  if (!volume.ok() || (*volume)->header.backup.revert || FindNamedSnapshot(**volume, command.backup_name)) {
+    return Version();
+  }
+  return FindNamedSnapshot(**volume, command.name).value_or(NamedSnapshot()).version;
+}
+
+SizePage ShardBackups::MeasureRevert(VolumeId id, Version target, const std::string& cursor) {
+  const Result<LiveVolume*> volume = shard_.FindVolume(id);
+  return volume.ok() ? MeasureRestoredRecords(**volume, target, cursor) : SizePage();
 }
 
 Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& request) {

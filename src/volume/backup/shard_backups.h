@@ -2,6 +2,7 @@
 #pragma once
 
 #include "volume/backup/backup_commands.h"
+#include "volume/map/size_page.h"
 
 namespace rowan::volume {
 
@@ -31,6 +32,10 @@ class ShardBackups {
 
   // Null if the shard does not serve the volume `id`. Reads only memory.
   const BackupState* FindState(VolumeId id);
+  // The snapshot to which `command` would begin a revert. Version() if it would fail, or has applied before.
+  Version FindRevertTarget(const RevertVolumeCommand& command);
+  // As MeasureRestoredRecords. Empty if the shard does not serve the volume `id`.
+  SizePage MeasureRevert(VolumeId id, Version target, const std::string& cursor);
   // As TouchRevertStep.
   size_t TouchRecords(const AdvanceRevertCommand& command);
   Result<BackupStatus> AnswerRequest(const GetBackupStatusRequest& request);

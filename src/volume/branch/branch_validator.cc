@@ -148,13 +148,25 @@ void BranchValidator::CheckLinkLocations(const InodeChange& change) {
 void BranchValidator::CheckChangedDirectories(const Inode& file) {
   if (std::exchange(has_checked_changed_directories_, true)) return;
   CheckLocation(AddBranchTag(commit_.tag, branch_.root));
-  const std::vector<StoredPair> rows =
-      ListStored(volume_.store(), volume_.MakeKey(VolumeTable::kCreations, branch_.base + 1),
-                 volume_.MakeKey(VolumeTable::kCreations).GetPrefixEnd(), kMaxExaminedChangeCount);
+  // Of each stamp, only the rows of the inodes that the base has. New files, however many, cost nothing.
+  std::vector<StoredPair> rows;
+  const Key end = volume_.MakeKey(VolumeTable::kCreations).GetPrefixEnd();
+  for (Version stamp = branch_.base + 1; rows.size() < kMaxExaminedChangeCount; ++stamp, ++work_count_) {
+    const std::vector<StoredPair> first =
+        ListStored(volume_.store(), volume_.MakeKey(VolumeTable::kCreations, stamp), end, 1);
+    if (first.empty()) break;
+    stamp = Version(KeyReader::SkipVolumePrefix(first.front().key).ReadInteger());
+    const auto make_key = [&](InodeId id) {
+      return volume_.MakeKey(VolumeTable::kCreations, stamp, RecordKey{RecordKind::kInode, id});
+    };
+    std::ranges::move(ListStored(volume_.store(), make_key(InodeId()), make_key(branch_.last_base_inode + 1),
+                                 kMaxExaminedChangeCount - rows.size()),
+                      std::back_inserter(rows));
+  }
   if (rows.size() == kMaxExaminedChangeCount) return Report(CommitProblemKind::kChanged, file);
   for (const StoredPair& row : rows) {
     const RecordKey key = ReadTrailingRecordKey(row.key);
-    const Inode* base = key.kind == RecordKind::kInode ? volume_.map.FindInBase<Inode>(branch_, key.inode) : nullptr;
+    const Inode* base = volume_.map.FindInBase<Inode>(branch_, key.inode);
     if (base != nullptr && base->IsDirectory() && IsLinked(&volume_.map.Load<Inode>(key.inode).value) &&
         IsAtOrBelow(volume_.map, branch_.base, key.inode, branch_.root)) {
       CheckAccess(key.inode, /*changes_entries=*/false);

@@ -106,10 +106,12 @@ Status CreateClone(LiveShard& shard, const OperationContext& context, const Crea
 
 void RepairInheritedMarks(LiveVolume& volume) {
   MapState& state = volume.header.map;
-  if (!state.history.inherited_snapshot || state.has_repaired_marks) return;
+  if (!state.history.inherited_snapshot || state.has_repaired_marks || volume.header.is_block) return;
   const UnfinishedList* list = volume.map.Find<UnfinishedList>(state.history.inherited_snapshot, InodeId());
-  const bool is_complete = list == nullptr || list->IsComplete(GetMarksPerPage(volume));
-  if (!is_complete) BeginFileSearch(volume, list->HasAllImports(GetMarksPerPage(volume)));
+  const size_t max_count = GetMarksPerPage(volume);
+  // A source that is a clone itself may have lost marks, which its list then omits without being full.
+  const bool is_complete = state.history.ancestors.size() == 1 && (list == nullptr || list->IsComplete(max_count));
+  if (!is_complete) BeginFileSearch(volume, list == nullptr || list->HasAllImports(max_count));
   // The count cannot restart during a tree job, so a later change tries again.
   state.has_repaired_marks = is_complete || RestartDirectoryCount(volume).ok();
 }

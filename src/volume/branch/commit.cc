@@ -6,6 +6,7 @@
 #include "volume/branch/branch_merger.h"
 #include "volume/branch/branch_validator.h"
 #include "volume/branch/commit_log.h"
+#include "volume/branch/merge_size.h"
 #include "volume/branch/transactions.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/change_feed.h"
@@ -130,6 +131,10 @@ Status AdvanceCommit(const OperationContext& context, const AdvanceCommitCommand
   const BranchTag tag = FindNextCommit(header);
   if (!tag || table.open_transactions.at(tag).request_version != command.request_version ||
       command.phase != (table.commit ? table.commit->phase : CommitPhase::kValidating)) {
+    return {};
+  }
+  if (command.required_disk_bytes != 0) {
+    if (!table.commit) RefuseOversizedCommit(volume, tag, command.required_disk_bytes);
     return {};
   }
   if (!table.commit) {

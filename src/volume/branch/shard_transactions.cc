@@ -4,6 +4,7 @@
 #include "volume/branch/commit.h"
 #include "volume/branch/commit_log.h"
 #include "volume/branch/composite_snapshots.h"
+#include "volume/branch/merge_size.h"
 #include "volume/shard/live_shard.h"
 
 namespace rowan::volume {
@@ -26,7 +27,8 @@ std::optional<NextCommitStep> ShardTransactions::FindNextStep(VolumeId id) {
   const bool may_publish =
       phase == CommitPhase::kPublishing || (phase == CommitPhase::kValidating && FitsSingleEntry(header, tag));
   const Version request_version = header.transactions.open_transactions.at(tag).request_version;
-  return NextCommitStep{{id, request_version, phase, may_publish, leased_inode}, GetRoot(header, tag)};
+  return NextCommitStep{
+      {id, request_version, phase, may_publish, leased_inode}, GetRoot(header, tag), /*is_first=*/!commit};
 }
 
 InodeId ShardTransactions::FindEndedRoot(VolumeId id) {
@@ -50,6 +52,11 @@ std::optional<std::vector<InodeId>> ShardTransactions::ListClaimedInodes(VolumeI
     inodes.push_back(RemoveBranchTag(key.inode));
   }
   return inodes;
+}
+
+SizePage ShardTransactions::MeasureCommit(VolumeId id, BranchTag tag, const std::string& cursor) {
+  const auto found = shard_.volumes.find(id);
+  return found != shard_.volumes.end() ? MeasureBranch(found->second, tag, cursor) : SizePage();
 }
 
 Result<std::vector<Version>> ShardTransactions::GetCompositeInputs(VolumeId id, Version composite) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "volume/branch/transaction_commands.h"
+#include "volume/map/size_page.h"
 
 namespace rowan::volume {
 
@@ -14,6 +15,7 @@ struct NextCommitStep {
   // The leader must first do what its fields state: revoke the leases if `may_publish`, and recall `recalled_inode`.
   AdvanceCommitCommand command;
   InodeId root;  // With its tag.
+  bool is_first = false;
 };
 
 struct LiveShard;
@@ -31,6 +33,8 @@ class ShardTransactions {
   // Returns up to `max_count` of the live inodes that the commit of the branch `tag` may change or create, or nothing
   // if the shard has no such branch.
   std::optional<std::vector<InodeId>> ListClaimedInodes(VolumeId id, BranchTag tag, size_t max_count);
+  // As MeasureBranch. Empty if the shard has no such branch.
+  SizePage MeasureCommit(VolumeId id, BranchTag tag, const std::string& cursor);
 
   // Returns CompositeSnapshot::inputs, or kConflict if `composite` has been deleted.
   Result<std::vector<Version>> GetCompositeInputs(VolumeId id, Version composite);

@@ -35,6 +35,10 @@ struct AdvanceCommitCommand {
   volume::CommitPhase phase = volume::CommitPhase::kValidating;
   bool may_publish = false;  // The leader has revoked the read leases on the branch's inodes.
   InodeId recalled_inode;    // If this inode is still leased, its holder has not answered the recall.
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // If set, the step only refuses the commit, unless that has begun: see CommitProblem. Feature version 6.
+  uint64_t required_disk_bytes = 0;
 };
 
 // Deletes a bounded number of the records of transactions that have ended.

@@ -60,7 +60,10 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
   const bool removes_xattr =
       xattr != nullptr && xattr->mode == XattrMode::kRemove && context.feature_version >= kFeatureVersion4;
   const FileEffect effect = GetProperties(operation).effect;
-  if (context.is_space_low && effect == FileEffect::kGrows && !removes_xattr) {
+  // Where transactions are required, nothing else can delete files. The changes in it are checked one by one.
+  const bool begins_transaction =
+      std::holds_alternative<BeginTransaction>(operation) && context.feature_version >= kFeatureVersion6;
+  if (context.is_space_low && effect == FileEffect::kGrows && !removes_xattr && !begins_transaction) {
     return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
   }
   ROWAN_RETURN_IF_ERROR(CheckQuotaTrees(context.volume, operation));
@@ -72,6 +75,10 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
                                             : ApplyUnlessCached(context, operation);
   if (result.ok()) {
     result->version = context.volume.GetVisibleVersion();
+    if (const auto* rename = std::get_if<RenameEntry>(&operation);
+        rename != nullptr && context.feature_version >= kFeatureVersion6) {
+      RecordMoveOutOfImports(context.volume, *rename);
+    }
     if (round == nullptr && !context.branch && ChangesFiles(operation, effect)) {
       RecordDirectChange(context, operation, *result);
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "volume/map/ancestry.h"
 #include "volume/operations/change_feed.h"
 #include "volume/operations/quotas.h"
 #include "volume/operations/sessions.h"
@@ -65,6 +66,18 @@ InodeId ResolvePath(LiveVolume& volume, const std::string& path) {
     id = entry->inode;
   }
   return id;
+}
+
+// Whether a directory that `mark` has written exists, and is not at or above `path` any more.
+bool HasMovedRoot(LiveVolume& volume, const ImportMark& mark, const std::string& path) {
+  if (!mark.roots) return false;
+  const InodeId target = ResolvePath(volume, path);
+  return std::ranges::any_of(*mark.roots, [&](InodeId root) {
+    const Inode* inode = FindVisibleInode(volume.map, Version(), root);
+    return IsLinked(inode) && inode->IsDirectory() && !FindHiddenRoot(volume, root) &&
+           !(target &&
+             (IsAtOrBelow(volume.map, Version(), target, root) || IsAtOrBelow(volume.map, Version(), root, target)));
+  });
 }
 
 // Returns the rows of all imports to `path`.
@@ -394,6 +407,28 @@ void RecordImportedInode(const OperationContext& context, const CreateInode& cre
   volume.store().Put(key, EncodeToString(*mark));
 }
 
+// With more imports than one page, every partial release is refused anyway.
+void RecordMoveOutOfImports(LiveVolume& volume, const RenameEntry& rename) {
+  if (rename.source_directory == rename.target_directory) return;
+  const Key prefix = volume.MakeKey(VolumeTable::kImports);
+  for (const StoredPair& row : ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), GetMarksPerPage(volume))) {
+    auto mark = DecodeStored<ImportMark>(volume.store(), row.value);
+    const auto is_inside = [&](InodeId directory) {
+      const auto is_root = [&](InodeId id) { return mark.roots && mark.roots->contains(RemoveBranchTag(id)); };
+      return static_cast<bool>(FindAncestor(volume.map, Version(), directory, is_root));
+    };
+    const bool is_source_inside = is_inside(rename.source_directory);
+    if (is_source_inside == is_inside(rename.target_directory)) continue;
+    // After an exchange, the source's name has the other inode.
+    const InodeId directory = is_source_inside ? rename.target_directory : rename.source_directory;
+    const std::string& name = is_source_inside ? rename.target_name : rename.source_name;
+    if (const Entry* moved = volume.map.Find<Entry>(Version(), directory, ComputeCookie(directory, name))) {
+      AddRoots(mark.roots, std::set{RemoveBranchTag(moved->inode)});
+      volume.store().Put(row.key, EncodeToString(mark));
+    }
+  }
+}
+
 bool IsImporting(LiveVolume& volume, SessionId session) {
   if (HasImportMark(volume, session)) return true;
   const Key prefix = volume.MakeKey(VolumeTable::kImports);
@@ -519,7 +554,8 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
       // files that this one has copied already.
       const bool is_own = operation.is_finished && IsOwnSession(context, other.session);
       const bool takes_over = (!operation.is_finished || is_transactional) && (is_over || is_repeated);
-      if (!is_own && !takes_over) continue;
+      // This import does not repeat what has been moved away.
+      if (!is_own && (!takes_over || HasMovedRoot(volume, other, operation.path))) continue;
       volume.store().Delete(row.key);
       AddRoots(mark.roots, other.roots);
       // An import that has lost its mark must not go on.

@@ -54,6 +54,9 @@ void UpdateLostDataMark(LiveVolume& volume, Inode& file, bool has_lost_range = f
 bool HasImportMark(LiveVolume& volume, SessionId session);
 // The same, but it also searches the first page of marks for an older import.
 bool IsImporting(LiveVolume& volume, SessionId session);
+// Call it after `rename` has applied, also in a transaction. What it has moved out of the tree of an unfinished import
+// becomes one of that import's roots.
+void RecordMoveOutOfImports(LiveVolume& volume, const RenameEntry& rename);
 // Call it after the import of `context.session` has created `inode`. Requires HasImportMark.
 void RecordImportedInode(const OperationContext& context, const CreateInode& creation, InodeId inode);
 // Records that the holder of the write lease on `file`, which is about to be broken, may have unsaved changes.

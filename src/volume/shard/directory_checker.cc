@@ -1,5 +1,6 @@
 #include "volume/shard/directory_checker.h"
 
+#include "volume/branch/snapshot_trees.h"
 #include "volume/map/map_balance.h"
 #include "volume/operations/directory_accounts.h"
 
@@ -65,6 +66,7 @@ void DirectoryChecker::AddInode(const Inode& inode) {
   if (!header_.quotas.directories.IsCounted(id)) return;
   const auto [account_id, totals] = GetOwnTotals(header_, id, inode.GetCharge());
   AddTotals(account_id, totals, kMinusOne);
+  has_wrong_account_ |= HasStaleParent(inode);
   if (account_id != id || !inode.IsDirectory() || !IsLinked(&inode)) return;
   const std::optional<std::string> value = store_.Get(MakeVolumeKey(volume_, VolumeTable::kDirectoryAccounts, id));
   const DirectoryAccount account = value ? DecodeStamped<DirectoryAccount>(store_, *value) : DirectoryAccount();
@@ -73,6 +75,18 @@ void DirectoryChecker::AddInode(const Inode& inode) {
                          : id == kRootInode || !inode.parent                                         ? InodeId()
                                                              : GetAccountId(header_, inode.parent);
   has_wrong_account_ |= account.parent != parent || account.quota_bytes != inode.quota_bytes || !account.has_directory;
+}
+
+bool DirectoryChecker::HasStaleParent(const Inode& file) {
+  if (file.earlier_links.empty() || GetBranchTag(file.id()) || header_.backup.visible_snapshot ||
+      header_.backup.IsMirror() || header_.map.branches.claiming_branch) {
+    return false;
+  }
+  const auto leads_to_file = [&](const LinkName& link) {
+    const auto entry = ReadRecord<Entry>(history_, Version(), link.parent, ComputeCookie(link.parent, link.name));
+    return entry && entry->inode == file.id();
+  };
+  return !leads_to_file({file.parent, file.name}) && std::ranges::any_of(file.earlier_links, leads_to_file);
 }
 
 void DirectoryChecker::AddTotals(InodeId account, const DirectoryTotals& totals, uint64_t factor) {

@@ -22,6 +22,8 @@ class DirectoryChecker {
 
  private:
   void AddInode(const Inode& inode);
+  // Whether `file` counts in the directory of a removed link, although a recount would find another.
+  bool HasStaleParent(const Inode& file);
   void AddTotals(InodeId account, const DirectoryTotals& totals, uint64_t factor);
 
   WriteBehindStore& store_;

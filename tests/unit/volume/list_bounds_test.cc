@@ -144,7 +144,7 @@ TEST_F(ListBoundsTest, CloneFindsAllItsUnfinishedFiles) {
   EXPECT_EQ(TryHold(), Status());
 }
 
-TEST_F(ListBoundsTest, UpgradeFindsTheMarksThatAnOldCloneHasLost) {
+TEST_P(ListBoundsTest, UpgradeFindsTheMarksThatAnOldCloneHasLost) {
   for (int index = 0; index < 5; ++index) AbandonFile(MakeName());
   feature_version = kFeatureVersion5;
   Clone();
@@ -154,6 +154,7 @@ TEST_F(ListBoundsTest, UpgradeFindsTheMarksThatAnOldCloneHasLost) {
     ASSERT_TRUE(Apply(AcceptUnfinishedCommand{kGroup, volume_, mark.inode}).ok());
   }
   ASSERT_EQ(TryHold(), Status());
+  if (GetParam() % 2 == 1) Clone();
   feature_version = kFeatureVersion6;
   EXPECT_THAT(TryHold().message, HasSubstr("still searching"));
   EXPECT_THAT(ListMarks(/*omits_open_files=*/true), IsEmpty()) << "a publish waits for the search";
@@ -189,6 +190,24 @@ TEST_F(ListBoundsTest, MarkOfAnImportFollowsItsDirectory) {
   }
 }
 
+TEST_F(ListBoundsTest, PartOfAnImportThatIsMovedAwayStaysUnfinished) {
+  Create("unrelated");
+  const Version base = Release();
+  Import("incoming", /*succeeds=*/false);
+  const InodeId incoming = RunQuery(LookupQuery{kRootInode, "incoming"})->inode;
+  Create("chair", kDirectoryMode, incoming);
+  const TestTransaction transaction = Begin(*this, {kRootInode});
+  ASSERT_TRUE(Mutate(RenameEntry{transaction.Map(incoming), "chair", transaction.root, "chair"}).ok());
+  ASSERT_THAT(rowan::Commit(*this, transaction), IsEmpty());
+  EXPECT_THAT(PublishOnly(base, "chair"), HasSubstr("importing"));
+  EXPECT_EQ(PublishOnly(base, "unrelated"), "");
+  Import("incoming", /*succeeds=*/true);
+  EXPECT_EQ(TryHold().code, ErrorCode::kBusy);
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "chair", /*is_directory=*/true}).ok());
+  Import("incoming", /*succeeds=*/true);
+  EXPECT_EQ(TryHold(), Status());
+}
+
 TEST_F(ListBoundsTest, PublishWaitsForTheUnfinishedFilesOfARemovedTree) {
   const InodeId directory = Create("failed", kDirectoryMode);
   for (int index = 0; index < 5; ++index) AbandonFile(MakeName(), directory);
@@ -218,6 +237,15 @@ TEST_P(ListBoundsTest, CommitChecksTheDirectoryOfEveryName) {
   EXPECT_EQ(rowan::Commit(*this, transaction).empty(), !is_revoked);
 }
 
+TEST_F(ListBoundsTest, CommitOfAFileWithUnrecordedNamesIgnoresNewFiles) {
+  const InodeId file = Create("file");
+  for (int index = 0; index < 5; ++index) ASSERT_TRUE(Mutate(CreateLink{file, kRootInode, MakeName()}).ok());
+  const TestTransaction transaction = Begin(*this, {kRootInode});
+  ASSERT_TRUE(Mutate(CreateLink{transaction.Map(file), transaction.root, "new"}).ok());
+  for (int index = 0; index < 9000; ++index) Create(MakeName());
+  EXPECT_THAT(rowan::Commit(*this, transaction), IsEmpty());
+}
+
 TEST_F(ListBoundsTest, SnapshotUnderAPathGrantKeepsAnUnrecordedName) {
   const InodeId shot = Create("shot", kDirectoryMode);
   const InodeId file = Create("texture");
@@ -245,6 +273,15 @@ TEST_F(ListBoundsTest, RevertChargesAFileToADirectoryThatHasIt) {
   feature_version = kLatestFeatureVersion;
   ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "file"}).ok());
   Revert("old");
+  EXPECT_EQ(RunQuery(GetDirectoryUsageQuery{directory})->total.allocated_bytes, 0);
+
+  // The check finds what an older revert has left, and a recount repairs it.
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "file"}).ok());
+  feature_version = kFeatureVersion5;
+  Revert("old");
+  EXPECT_TRUE(CheckMap(kVolume).has_wrong_directory_totals);
+  ASSERT_TRUE(Apply(CountDirectoriesCommand{kVolume, 0, /*is_restart=*/true}).ok());
+  while (!state->garbage().ListUncountedVolumes().empty()) CountInodes(100);
   EXPECT_EQ(RunQuery(GetDirectoryUsageQuery{directory})->total.allocated_bytes, 0);
 }
 

@@ -1,4 +1,5 @@
 // The rules of `tree remove` and `tree copy`. tree_job_model_test.cc checks content and collection.
+#include <gtest/gtest-spi.h>
 #include <linux/posix_acl.h>
 
 #include "unit/volume/test_mirror.h"
@@ -365,6 +366,22 @@ TEST_F(TreeJobTest, HiddenTreesOfARevertACloneOrAPromotedMirrorAreFreed) {
   FinishTreeWork(*this);
   EXPECT_EQ(GetUsage().inode_count, 1);
   EXPECT_EQ(GetUsage().used_bytes, 0);
+}
+
+// Known issue core13-4.
+TEST(TreeJobKnownIssueTest, UnlinkOfAHiddenLinkDoesNotConflictWithALaterTransaction) {
+  TestShard shard;
+  const InodeId directory = shard.Create("old", S_IFDIR | 0755);
+  const InodeId file = shard.Create("tile");
+  ASSERT_TRUE(shard.Mutate(CreateLink{file, directory, "tile"}).ok());
+  ASSERT_TRUE(shard.Mutate(RemoveTree{kRootInode, "old", directory}).ok());
+  while (AdvanceTreeJob(shard)) {
+  }
+  const TestTransaction transaction = Begin(shard, {kRootInode});
+  ASSERT_TRUE(shard.Mutate(SetAttributes{.inode = transaction.Map(file), .size = 1}).ok());
+  FinishTreeWork(shard);
+  const size_t problem_count = Commit(shard, transaction).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem_count, 0), "problem_count");
 }
 
 }  // namespace
