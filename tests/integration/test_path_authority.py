@@ -174,6 +174,16 @@ def test_copy_reads_nothing_that_a_mount_point_hides(asset_paths):
         assert result.returncode == 1 and os.listdir(remote.parent) == ["asset"], source
 
 
+def test_volume_path_does_not_leave_its_snapshot(shots_cluster, asset_paths):
+    local, remote = asset_paths
+    local.with_name("latest").symlink_to(local)
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    for source in ("shots@monday:latest/model", "shots@monday:../../asset", "shots:.snapshots/monday/asset"):
+        assert run_rowan("tree", "copy", source, local / "copy", check=False).returncode == 1, source
+    run_rowan("tree", "copy", "shots@monday:latest", local / "copy")
+    assert os.readlink(remote / "copy") == str(local)
+
+
 @requires_root
 def test_copy_by_volume_path_needs_no_listing_of_the_root(shots_cluster, asset_paths):
     local, remote = asset_paths

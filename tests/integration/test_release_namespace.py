@@ -126,6 +126,13 @@ def test_orphaned_job_without_a_namespace_cannot_overwrite_its_tag(channel, pref
         assert STALE_MESSAGE in job.communicate("\n", 60)[0]
 
 
+def test_job_without_a_namespace_gets_no_uninitialized_limit(channel):
+    with start_shell(channel, channel.mount()) as run_command:
+        template = "/usr/bin/python3 -c 'import resource; print(resource.prlimit(0, 10{}))'"
+        assert "failed" not in run_command(template.format(""))
+        assert "PermissionError" in run_command(template.format(", (5, 5)"))
+
+
 def test_job_without_a_namespace_contains_another_release_only_in_one(channel):
     client = channel.mount()
     template = f"{channel.program} {client.path} {{}} -- cat {client.path}/current/assets/version"
@@ -134,10 +141,13 @@ def test_job_without_a_namespace_contains_another_release_only_in_one(channel):
         assert [run_command(template.format(option)) for option in ("--release 2", "--no-namespace")] == ["2", "1"]
 
 
-def test_working_directory_in_the_mount_point_survives_a_remount(channel):
+@pytest.mark.parametrize("prefix", [
+    [], pytest.param(AS_USER, marks=pytest.mark.xfail(reason="host-1: in a user namespace it gets EACCES",
+                                                      raises=AssertionError))], ids=["root", "user"])
+def test_working_directory_in_the_mount_point_survives_a_remount(channel, prefix):
     run("mount", "--make-shared", channel.cluster.root)
     client = channel.mount()
-    with start_shell(channel, client) as run_command:
+    with start_shell(channel, client, *prefix) as run_command:
         assert run_command(f"true; cd {client.path}; cat current/assets/version") == "1"
         check_job_continues_on_next_mount(client, run_command)
         assert run_command("cat current/assets/version") == "1"

@@ -16,7 +16,8 @@ import pytest
 from format_archives import start_archived_cluster
 from harness import ROWAN_BINARY, run_rowan, wait_until
 from mirror_support import SMALL_CLUSTER, run_mirror
-from mount_support import MIB, acquire_leases, expect_errno, requires_root, skip_under_thread_sanitizer
+from mount_support import (MIB, acquire_leases, expect_errno, requires_root, skip_under_thread_sanitizer,
+                           wait_for_causes)
 from permission_support import NOBODY_ID, issue_grant
 from release_support import kill_supervisors
 from transaction_support import (begin_transaction, commit_transaction, create_asset, finish_script, list_transactions,
@@ -177,6 +178,26 @@ def test_commit_is_refused_only_while_a_file_is_open_for_writing(asset_paths):
         script = f"for name in $(seq 3 100); do eval \"exec $name>$name\"; echo {index} >&$name; done"
         assert run_script(asset_paths[0], script, cwd=asset_paths[0]).stderr == ""
         assert (asset_paths[1] / "100").read_text() == f"{index}\n"
+
+
+@pytest.mark.xfail(reason="record-5: the servers do not know of an open without a write", raises=AssertionError,
+                   strict=True)
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write-back"])
+def test_file_that_another_host_has_opened_for_writing_refuses_the_commit_but_is_no_change(shots_cluster, options):
+    local, remote = (shots_cluster.mount("shots", *options).path / "asset" for _ in range(2))
+    create_asset(local)
+    wait_for_causes(shots_cluster, {}, "shots")
+    cursor = shots_cluster.run("volume", "changes", "shots").stdout.split()[0]
+    view = begin_transaction(local)
+    (view / "added").write_text("added")
+    with open(view / "model", "r+"):
+        assert "open for writing" in commit_transaction(remote.parent / view.name, check=False).stderr
+    (remote / "model").write_text("theirs")
+    commit_transaction(view)
+    assert read_tree(local) == {"model": "theirs", "added": "added"}
+    wait_for_causes(shots_cluster, {}, "shots")
+    assert shots_cluster.run("volume", "changes", "shots", "--since", cursor).stdout.count("/asset/model") == 1
+    shots_cluster.run("release", "publish", "shots")
 
 
 def test_file_of_a_killed_writer_is_not_committed(asset_paths):

@@ -17,3 +17,6 @@ list from the destination's, and that has no mount point.
 
 **Wrong at first.** The first fix took a token for the mount's root and let the shard walk the path. An independent check showed that
 this passed mount points, and refused a root of mode 0711.
+
+The second fix let the kernel walk `VOLUME@SNAPSHOT:PATH`, which followed an absolute symlink or `..` to live files. The command now opens
+each name with `O_NOFOLLOW`: `test_volume_path_does_not_leave_its_snapshot`.

@@ -14,3 +14,6 @@
 
 **Rejected.** The kernel moves no mount off a shared parent, and nested jobs need that parent shared. **Left.** From such a working
 directory, only the pinned release exists, and none does between the unmount and the next mount, as for an absolute path.
+
+**Still open** for a job in a user namespace, which gets EACCES for `releases` itself after the remount, as in 0.5. The cause is not
+established. The test's case `user` is an expected failure.

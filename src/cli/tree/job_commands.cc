@@ -1,4 +1,5 @@
 // `rowan tree remove` and `rowan tree copy`.
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/common/output.h"
 #include "cli/tree/tree_directory.h"
+#include "client/jobs/mount_table.h"
 #include "client/read/granted_paths.h"
 #include "fuse/immutable/snapshot_file_system.h"
 #include "runtime/process_status.h"
@@ -102,6 +104,8 @@ Result<CopySource> LocateMountedSource(const GlobalOptions& options, const fs::p
   const Result<TreeDirectoryId> identity = base->Call(IdentifyCall());
   std::optional<CopySource> source = identity.ok() ? CopySource{*identity} : LocateSnapshotSource(options, *base);
   if (!source) return identity.status();
+  // The destination's mount checks only its own mount points.
+  ROWAN_RETURN_IF_ERROR(base->CheckForMountPoints(name));
   source->path = fs::path(source->path) / name;
   return *std::move(source);
 }
@@ -119,6 +123,30 @@ std::vector<fs::path> ListAncestors(const TreeDirectory& directory) {
   return ancestors;
 }
 
+// Finds `source`, which is relative to a volume's root, below that root's path `root`. As on the shard, the path
+// follows no symlink, and has no "..". It crosses no mount point.
+Result<CopySource> LocateBelowRoot(const GlobalOptions& options, const fs::path& root, const CopySource& source) {
+  std::vector<std::string> names = SplitPath(
+      source.snapshot_name.empty() ? source.path
+                                   : fmt::format("{}/{}/{}", kSnapshotListName, source.snapshot_name, source.path));
+  if (names.empty()) names.emplace_back(".");
+  FileDescriptor directory;
+  FileDescriptor entry = OpenPath(root);
+  const std::string mount_id = ReadMountId(entry.get());
+  for (const std::string& name : names) {
+    if (name == "..") return MakeError(ErrorCode::kInvalidArgument, "the source's path has the name {:?}", name);
+    directory = std::move(entry);
+    entry = FileDescriptor(openat(directory.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (!entry.is_valid()) return MakeSystemError(errno, fmt::format("cannot find {:?} of the source's path", name));
+    if (ReadMountId(entry.get()) != mount_id) return MakeError(ErrorCode::kBusy, "{:?} is a mount point", name);
+  }
+  ROWAN_ASSIGN_OR_RETURN(CopySource found,
+                         LocateMountedSource(options, fs::path(FormatDescriptorPath(directory.get())) / names.back()));
+  if (found.snapshot_name == source.snapshot_name) return found;
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} is ambiguous in this mount; name both paths as VOLUME:PATH",
+                   kSnapshotListName);
+}
+
 // For a destination in a mount, VOLUME:PATH stands for that path from the volume's root in the same mount.
 Result<CopySource> LocateSource(const GlobalOptions& options, const TreePath& path, TreeDirectory& destination) {
   if (!path.volume) return LocateMountedSource(options, path.path);
@@ -126,15 +154,16 @@ Result<CopySource> LocateSource(const GlobalOptions& options, const TreePath& pa
   ROWAN_ASSIGN_OR_RETURN(const TreeDirectoryId identity, destination.Call(IdentifyCall()));
   // Without a token, the destination is no mount, or one of 0.5.
   if (identity.token == 0) return source;
+  if (GetBranchTag(identity.inode)) {
+    return MakeError(ErrorCode::kNotSupported, "a tree cannot be copied in a transaction; use cp");
+  }
   if (identity.volume_name != source.base.volume_name) {
     return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is not volume {:?}, and only one volume can share data",
                      source.base.volume_name, identity.volume_name);
   }
-  for (fs::path root : ListAncestors(destination)) {
+  for (const fs::path& root : ListAncestors(destination)) {
     if (struct stat status{}; stat(root.c_str(), &status) != 0 || status.st_ino != identity.root_node) continue;
-    if (!source.snapshot_name.empty()) root = root / kSnapshotListName / source.snapshot_name;
-    for (const std::string& name : SplitPath(source.path)) root /= name;
-    return LocateMountedSource(options, root);
+    return LocateBelowRoot(options, root, source);
   }
   return MakeError(ErrorCode::kNotFound,
                    "the destination's mount does not show the root of volume {:?}; name both paths in that mount, or "

@@ -87,7 +87,8 @@ Result<bool> AddTagToLimit(uint32_t tag, const Resource& resource) {
   return true;
 }
 
-// Installs a seccomp filter under which setrlimit and prlimit64 of `resource` return 0, unless they only read it.
+// Installs a seccomp filter under which setrlimit and prlimit64 of `resource` return 0, unless they read it.
+// A call that does both fails with EPERM.
 Status IgnoreLimitChanges(const Resource& resource) {
   // Both architectures are little-endian. A jump skips that many instructions.
   const auto load = [](size_t offset) { return sock_filter BPF_STMT(BPF_LD | BPF_W | BPF_ABS, uint32_t(offset)); };
@@ -95,22 +96,28 @@ Status IgnoreLimitChanges(const Resource& resource) {
   const auto compare = [](uint32_t value, uint8_t equal_jump, uint8_t other_jump) {
     return sock_filter BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, equal_jump, other_jump);
   };
+  const auto load_high_half = [&](size_t index) { return load(offsetof(seccomp_data, args) + 8 * index + 4); };
   sock_filter instructions[] = {load(offsetof(seccomp_data, arch)),
-                                compare(kAuditArchitecture, 0, 14),
+                                compare(kAuditArchitecture, 0, 19),
                                 load(offsetof(seccomp_data, nr)),
                                 compare(SYS_setrlimit, 0, 2),
                                 load_argument(0),
-                                compare(resource.id, 9, 10),
-                                compare(SYS_prlimit64, 0, 9),
+                                compare(resource.id, 13, 15),
+                                compare(SYS_prlimit64, 0, 14),
                                 load_argument(1),
-                                compare(resource.id, 0, 7),
+                                compare(resource.id, 0, 12),
                                 load_argument(4),
-                                compare(kFilterBypass, 5, 0),
-                                load_argument(2),  // The new limit, in two halves.
+                                compare(kFilterBypass, 10, 0),
+                                load_argument(2),  // The new limit.
                                 compare(0, 0, 2),
-                                load(offsetof(seccomp_data, args[2]) + 4),
-                                compare(0, 1, 0),
+                                load_high_half(2),
+                                compare(0, 6, 0),
+                                load_argument(3),  // The old limit, which a filter cannot write.
+                                compare(0, 0, 3),
+                                load_high_half(3),
+                                compare(0, 0, 1),
                                 BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
                                 BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
   const sock_fprog program{std::size(instructions), instructions};
   // Without the flag, kernels before 5.16 would slow the job down by disabling speculation.
