@@ -67,7 +67,7 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
       return {CallKind::kSplice};
     case SYS_io_submit:
     case SYS_io_uring_enter:
-      return {.is_submission = true};
+      return {.is_submission = true, .is_aio_submission = number == SYS_io_submit};
     case SYS_fcntl:
       if (static_cast<uint32_t>(arguments[1]) != F_SETLKW) return {};
       return {.lock_descriptor = static_cast<uint32_t>(arguments[0])};

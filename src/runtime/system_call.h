@@ -38,6 +38,7 @@ struct SystemCall {
   std::optional<uint64_t> offset;  // Empty if the call uses the file position.
   // For kUnknown: the call is io_submit or io_uring_enter, as opposed to one that could not be inspected.
   bool is_submission = false;
+  bool is_aio_submission = false;  // It is io_submit.
   // For kUnknown: the descriptor of an fcntl with F_SETLKW.
   std::optional<uint32_t> lock_descriptor;
 

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import itertools
 import mmap
 import multiprocessing
 import os
@@ -17,11 +18,18 @@ from mount_support import MIB
 LIBC = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
 IOCB_CMD_PREADV, IOCB_CMD_PWRITEV = 7, 8
+IO_URING_SETUP, IO_URING_ENTER = 425, 426
+IORING_OFF_SQES, IORING_OP_READV, IORING_ENTER_GETEVENTS = 0x10000000, 1, 1
 PAGE_LIMIT_PATH = "/proc/sys/fs/fuse/max_pages_limit"
 
 
 def is_uniform(data):
     return bytes(data).count(data[0]) == len(data)
+
+
+def pack_vectors(buffers):
+    return ctypes.create_string_buffer(b"".join(
+        struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer)) for buffer in buffers))
 
 
 def create_asynchronous_call(command=IOCB_CMD_PREADV, flags=0):
@@ -30,8 +38,7 @@ def create_asynchronous_call(command=IOCB_CMD_PREADV, flags=0):
     assert LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
 
     def submit_call(descriptor, buffers):
-        vectors = ctypes.create_string_buffer(b"".join(
-            struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer)) for buffer in buffers))
+        vectors = pack_vectors(buffers)
         request = ctypes.create_string_buffer(
             struct.pack("12xIH2xIQQ", flags, command, descriptor, ctypes.addressof(vectors), len(buffers)), 64)
         event = (ctypes.c_int64 * 4)()
@@ -40,6 +47,30 @@ def create_asynchronous_call(command=IOCB_CMD_PREADV, flags=0):
         return event[2]
 
     return submit_call
+
+
+def create_uring_read():
+    """As create_asynchronous_call, through io_uring, which repeats the rest of a short read within the same call."""
+    parameters, one = (ctypes.c_uint32 * 30)(), ctypes.c_long(1)
+    ring = LIBC.syscall(IO_URING_SETUP, 1, parameters)
+    assert ring >= 0
+    ring_file = open(ring, "rb", 0)
+    submission_tail, completion_head, completions = parameters[11], parameters[20], parameters[25]
+    # The index array follows the completions, and its one element is 0 already.
+    rings, entry = mmap.mmap(ring, mmap.PAGESIZE), mmap.mmap(ring, 64, offset=IORING_OFF_SQES)
+    submission_numbers = itertools.count()
+
+    def submit_read(descriptor, buffers):
+        vectors, number = pack_vectors(buffers), next(submission_numbers)
+        entry[:] = struct.pack("B3xiQQI36x", IORING_OP_READV, descriptor, 0, ctypes.addressof(vectors), len(buffers))
+        struct.pack_into("I", rings, submission_tail, number + 1)
+        assert LIBC.syscall(IO_URING_ENTER, ring_file.fileno(), 1, 0, 0, None, 0) == 1
+        while LIBC.syscall(IO_URING_ENTER, ring, 0, one, IORING_ENTER_GETEVENTS, None, 0) != 0:
+            assert ctypes.get_errno() == errno.EINTR
+        struct.pack_into("I", rings, completion_head, number + 1)
+        return struct.unpack_from("8xi", rings, completions + 16 * (number % parameters[1]))[0]
+
+    return submit_read
 
 
 def build_page_limit_script(cluster, page_count, command):

@@ -13,8 +13,9 @@ import pytest
 
 from harness import wait_until
 from mount_support import MIB, acquire_leases, requires_root, run_concurrently
-from system_call_support import (IOCB_CMD_PWRITEV, LIBC, create_asynchronous_call, is_uniform,
+from system_call_support import (IOCB_CMD_PWRITEV, LIBC, create_asynchronous_call, create_uring_read, is_uniform,
                                  mount_with_page_limit, write_up_to_size_limit)
+from transaction_support import begin_transaction, commit_transaction
 
 WRITE_COUNT = 30
 RECORD_COUNT = 6
@@ -199,6 +200,48 @@ def test_calls_are_atomic_and_fresh_with_smaller_requests(shots_cluster, page_co
     with mount_with_page_limit(shots_cluster, page_count) as mounts:
         test_split_calls_are_atomic_and_fresh(mounts)
         check_first_change_of_a_leased_file_shortens_no_read(mounts)
+
+
+@requires_root
+def test_io_uring_reads_are_not_torn(shots_cluster):
+    with mount_with_page_limit(shots_cluster, 256) as mounts:
+        for shape in SHAPES:
+            race_reads_with_writes(mounts, shape, [create_uring_read()])
+
+
+@requires_root
+def test_asynchronous_reads_are_not_torn_by_a_large_commit(shots_cluster):
+    """The merge of such a commit takes several entries, and the first gives the file its new version."""
+    writer = shots_cluster.mount("shots", "--write-back").path / "chair"
+    writer.mkdir()
+    (writer / "texture").write_bytes(bytes(MIB))
+    has_committed = threading.Event()
+
+    def read_versions():
+        (memory, buffers), read_buffers = allocate_buffers("unaligned"), create_asynchronous_call()
+        with open(mounts[0] / "chair/texture", "rb", 0) as file:
+            while not has_committed.is_set():
+                assert is_uniform(memory[:read_buffers(file.fileno(), buffers)])
+
+    def raise_floor():
+        while not has_committed.is_set():
+            (mounts[0] / "log").write_bytes(b"")
+
+    def commit_view():
+        try:
+            commit_transaction(view)
+        finally:
+            has_committed.set()
+
+    def create_tiles(first_index):
+        for index in range(first_index, 3000, 8):
+            os.mknod(view / f"tile-{index}")
+
+    view = begin_transaction(writer)
+    (view / "texture").write_bytes(b"x" * MIB)
+    run_concurrently(*(partial(create_tiles, index) for index in range(8)))
+    with mount_with_page_limit(shots_cluster, 256) as mounts:
+        run_concurrently(*[read_versions] * 4, raise_floor, commit_view)
 
 
 def race_appends(mounts, append_record, record_bytes):

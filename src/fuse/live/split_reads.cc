@@ -13,6 +13,13 @@ namespace {
 constexpr uint64_t kMaxCallBytes = kMiB;
 constexpr size_t kMaxSequenceCount = 64 * 1024;
 constexpr size_t kMaxRemainderBytes = 128 * kMiB;
+// Per thread, handle and offset. It bounds the consecutive EINTRs of a caller whose refusals the kernel never repeats.
+constexpr size_t kMaxPendingRefusalCount = 16;
+
+// Buffered writes change no version.
+std::optional<Version> GetDataVersion(const Attributes& attributes) {
+  return attributes.write_lease_holder ? std::nullopt : std::optional(attributes.content_version);
+}
 
 uint64_t ComputeDataChecksum(const BufferList& data) {
   uint64_t checksum = 0;
@@ -36,6 +43,7 @@ SplitReads::SplitReads(Runtime& runtime, CallerInspector& inspector, ViewReader&
       read_range_(std::move(read_range)),
       sequences_(kMaxSequenceCount),
       remainders_(kMaxRemainderBytes),
+      refusals_(kMaxSequenceCount),
       refusal_count_(runtime.metrics().GetValue("fuse_interrupted_split_reads_total")) {}
 
 SplitReads::Position SplitReads::FindPosition(const CallLayout& layout, const CallPart& part,
@@ -69,10 +77,12 @@ Task<Result<BufferList>> SplitReads::Read(CallPart part) {
     may_be_split = MayFillRequest(call, part.range.length, request_page_count_, getpagesize());
   }
   const std::optional<LeasedAttributes> leased = reader_.FindLeasedAttributes(GetAttributesQuery{part.inode});
-  const bool is_unchanged =
-      leased && (sequence.parts.empty() || leased->attributes.content_version <= sequence.parts.front().min_version);
+  const std::optional<Version> leased_version = leased ? GetDataVersion(leased->attributes) : std::nullopt;
+  const bool is_unchanged = leased_version && leased_version == sequence.content_version;
+  const bool may_be_repetition = sequence.parts.empty() && refusals_.Find({part.handle, part.range.offset}) != nullptr;
   CallLayout layout;
-  if (may_be_split || may_lack_first_part || (!sequence.parts.empty() && (!is_unchanged || sequence.call))) {
+  if (may_be_split || may_lack_first_part || may_be_repetition ||
+      (!sequence.parts.empty() && (!is_unchanged || sequence.call))) {
     layout = co_await inspector_.FindReadLayout(part.thread_id, request_page_count_);
   }
   if (may_lack_first_part) sequences_.Insert(key, {});
@@ -85,23 +95,25 @@ Task<Result<BufferList>> SplitReads::Read(CallPart part) {
   }
 
   const Position position = FindPosition(layout, part, sequence);
-  Version min_version = reader_.floor();
-  if (leased) min_version = std::max(min_version, leased->attributes.content_version);
+  if (may_be_repetition && position != Position::kFirst && !layout.call.is_aio_submission && TakeRefusal(part)) {
+    co_return MakeError(ErrorCode::kInterrupted);
+  }
   Result<BufferList> data;
   if (position == Position::kFirst) {
-    sequence = {.call = layout.call};
+    sequence = {.call = layout.call, .content_version = leased_version};
     data = co_await read_range_(part.inode, {part.range.offset, layout.length});
   } else if (position == Position::kContinuation && remainder) {
-    min_version = sequence.parts.back().min_version;
     data = *std::move(remainder);
   } else {
     sequence.call.reset();
+    if (sequence.parts.empty()) sequence.content_version = leased_version;
     data = co_await ReadAndVerify(part, sequence);
+    if (data.code() == ErrorCode::kInterrupted && !layout.call.is_aio_submission) RecordRefusal(part);
   }
   // A short reply ends the call.
   if (!data.ok() || data->size() < part.range.length) co_return data;
   if (sequence.call && sequence.parts.size() + 1 == layout.part_lengths.size()) co_return data;
-  RecordPart(part, std::move(sequence), *data, min_version);
+  RecordPart(part, std::move(sequence), *data);
   co_return data->Slice(0, part.range.length);
 }
 
@@ -117,12 +129,10 @@ Task<Result<BufferList>> SplitReads::ReadAndVerify(CallPart part, Sequence& sequ
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read_range_(part.inode, part.range));
   if (sequence.parts.empty()) co_return data;
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(GetAttributesQuery{part.inode}));
-  // Buffered writes change no version.
-  if (!attributes.write_lease_holder && attributes.content_version <= sequence.parts.front().min_version) {
-    co_return data;
-  }
+  const std::optional<Version> version = GetDataVersion(attributes);
+  if (std::exchange(sequence.content_version, version) == version && version) co_return data;
 
-  // The change may lie elsewhere, as in a growing log.
+  // The earlier version may be unknown, or the change may lie elsewhere, as in a growing log.
   const ByteRange whole_range{part.range.offset - earlier_length, earlier_length + part.range.length};
   ROWAN_CO_ASSIGN_OR_RETURN(data, co_await read_range_(part.inode, whole_range));
   size_t offset = 0;
@@ -136,14 +146,35 @@ Task<Result<BufferList>> SplitReads::ReadAndVerify(CallPart part, Sequence& sequ
   co_return SliceAvailableBytes(data, offset, part.range.length);
 }
 
-void SplitReads::RecordPart(const CallPart& part, Sequence sequence, const BufferList& data, Version min_version) {
+void SplitReads::RecordPart(const CallPart& part, Sequence sequence, const BufferList& data) {
   const size_t length = part.range.length;
   if (length < request_page_count_) return;  // Each page of a full request has at least one byte.
   sequence.end_offset = part.range.offset + length;
-  sequence.parts.push_back({length, ComputeDataChecksum(data.Slice(0, length)), min_version});
+  sequence.parts.push_back({length, ComputeDataChecksum(data.Slice(0, length))});
   const Key key{part.thread_id, part.handle};
   if (sequence.call) remainders_.Insert(key, SliceAvailableBytes(data, length, data.size()), data.size());
   sequences_.Insert(key, std::move(sequence));
+}
+
+void SplitReads::RecordRefusal(const CallPart& part) {
+  const RefusalKey key{part.handle, part.range.offset};
+  Refusals* refusals = refusals_.Find(key);
+  if (refusals == nullptr) refusals = &refusals_.Insert(key, {});
+  refusals->refused_other_threads.clear();
+  if (refusals->pending_threads.count(part.thread_id) < kMaxPendingRefusalCount) {
+    refusals->pending_threads.insert(part.thread_id);
+  }
+}
+
+bool SplitReads::TakeRefusal(const CallPart& part) {
+  const RefusalKey key{part.handle, part.range.offset};
+  Refusals* const refusals = refusals_.Find(key);
+  if (refusals == nullptr) return false;
+  if (refusals->pending_threads.extract(part.thread_id).empty()) {
+    return refusals->refused_other_threads.insert(part.thread_id).second;
+  }
+  if (refusals->pending_threads.empty()) refusals_.Erase(key);
+  return true;
 }
 
 }  // namespace rowan

@@ -3,9 +3,10 @@
 // If /proc shows the whole call, its first request reads all of it, and only its proven continuations get the rest.
 // Otherwise a request that may continue the thread's previous ones is read afresh, and is answered only if those are
 // still unchanged. If not, it fails with EINTR, which ends a true continuation as a short read
-// (journal/old-kernels.md).
+// (journal/old-kernels.md). io_uring then requests the rest once more within the same call, so that is refused too.
 #pragma once
 
+#include <set>
 #include <tuple>
 
 #include "base/lru_cache.h"
@@ -31,7 +32,6 @@ class SplitReads {
   struct AnsweredPart {
     size_t length = 0;
     uint64_t checksum = 0;
-    Version min_version;  // Its data is at least this new.
   };
   // Consecutive reads that may be the beginning of one call.
   struct Sequence {
@@ -39,7 +39,17 @@ class SplitReads {
     std::vector<AnsweredPart> parts;
     // If set, `parts` are exactly the beginning of this call.
     std::optional<SystemCall> call;
+    // While the file has exactly this version and no buffered writes, it has the data of `parts`. No comparison with
+    // a floor proves that: a large commit assigns its versions before they become visible.
+    std::optional<Version> content_version;
   };
+  // The refusals at one offset of a handle that io_uring may yet repeat.
+  struct Refusals {
+    std::multiset<pid_t> pending_threads;
+    // Some kernels leave the repetition to a worker thread, so each other thread is refused once.
+    std::set<pid_t> refused_other_threads;
+  };
+  using RefusalKey = std::pair<uint64_t, uint64_t>;  // A handle and an offset.
   enum class Position : uint8_t { kFirst, kContinuation, kUnknown };
 
   static Position FindPosition(const CallLayout& layout, const CallPart& part, const Sequence& sequence);
@@ -47,7 +57,10 @@ class SplitReads {
   // call. It removes the others.
   Task<Result<BufferList>> ReadAndVerify(CallPart part, Sequence& sequence);
   // `data` includes the remainder of a known call.
-  void RecordPart(const CallPart& part, Sequence sequence, const BufferList& data, Version min_version);
+  void RecordPart(const CallPart& part, Sequence sequence, const BufferList& data);
+  void RecordRefusal(const CallPart& part);
+  // Whether `part`, which continues no sequence, may be the repetition of a refused request and must be refused too.
+  bool TakeRefusal(const CallPart& part);
 
   CallerInspector& inspector_;
   ViewReader& reader_;
@@ -56,6 +69,7 @@ class SplitReads {
   bool has_unknown_first_parts_ = false;
   LruCache<Key, Sequence> sequences_;
   LruCache<Key, BufferList> remainders_;
+  LruCache<RefusalKey, Refusals> refusals_;
   uint64_t& refusal_count_;
 };
 
