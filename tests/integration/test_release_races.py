@@ -33,6 +33,23 @@ def test_file_below_snapshots_opens_through_a_fenced_gateway(create_cluster, fus
             cluster.run("gateway", "unfence", "gateway-0")
 
 
+@pytest.mark.parametrize("options", [[], ["--no-failover"]], ids=["failover", "no-failover"])
+def test_file_that_was_opened_through_a_fenced_gateway_keeps_its_snapshot(create_cluster, fuse, options):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    mount = cluster.mount("shots", *options).path
+    content = os.urandom(1 << 20)
+    (mount / "scene").write_bytes(content)
+    cluster.run("snapshot", "create", "shots", "monday")
+    cluster.run("gateway", "fence", "gateway-0")
+    with open(mount / ".snapshots/monday/scene", "rb") as file:
+        try:
+            cluster.run("snapshot", "delete", "shots", "monday", "--purge", "--yes")
+        finally:
+            cluster.run("gateway", "unfence", "gateway-0")
+        assert file.read() == content
+
+
 def test_slow_walk_through_current_outlasts_its_release(state_disk, channel, request):
     cluster, root = channel.cluster, channel.cluster.root / "assets"
     channel.publish("one")

@@ -4,6 +4,7 @@
 
 #include "client/jobs/job_meter.h"
 #include "rpc/schema/session_limits.h"
+#include "rpc/schema/unfenced_operations.h"
 
 namespace rowan {
 namespace {
@@ -238,8 +239,12 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
 
   for (ServerPool::Attempts attempts(pool_, upload ? 0 : spread_bytes);; upload.reset()) {
     // Without failover the first generation stays, so that a write which waited through a fence fails.
-    const Result<Generation> generation =
+    Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;
+    if (generation.code() == ErrorCode::kFenced &&
+        MayBypassFence(request.mutation.operation, pool_.feature_version())) {
+      generation = Generation();
+    }
     Status error = generation.status();
     if (error.code == ErrorCode::kFenced) fence_error = error;
     if (generation.ok()) {

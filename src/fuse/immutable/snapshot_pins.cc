@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 500ms;
 constexpr Duration kMinIdleTime = 1s;
-// A read must not depend on a commit, which a fenced gateway cannot make.
+// A read must not depend on a commit, which a shard with a full disk or without a quorum cannot make.
 constexpr Duration kMaxPinWait = 1s;
 
 struct RetainedSnapshotUse {

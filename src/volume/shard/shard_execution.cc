@@ -1,5 +1,6 @@
 #include "volume/shard/shard_execution.h"
 
+#include "rpc/schema/unfenced_operations.h"
 #include "volume/backup/mirror_snapshots.h"
 #include "volume/backup/shard_backups.h"
 #include "volume/backup/staged_changes.h"
@@ -201,6 +202,7 @@ OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const
                                                  Status admission) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, BeginVolumeChange(mutation.volume));
   const auto* write = std::get_if<WriteData>(&mutation.operation);
+  if (!command.generation && MayBypassFence(mutation.operation, feature_version_)) admission = {};
   // This also refuses a write without payload, which a gateway sends only to learn the result of an earlier attempt.
   if (admission.ok() && write != nullptr) {
     admission = shard_.lifecycle.CheckCommittable(command.generation, write->payload.range.object);
