@@ -82,13 +82,15 @@ Status MakeCacheConflictError(LiveVolume& volume, InodeId inode, const InodeLock
                    inode);
 }
 
-// For a new lock of `type`. A host that has only mapped the file for reading need not lose it to another reader.
-void EndExpiredLocks(LiveVolume& volume, InodeId inode, const InodeLocks& locks, LockType type) {
+// For a new lock of `type`. A host that has only mapped the file for reading need not lose it to another reader, and
+// a shared cache lock ends no lock at all: while it lasts, ApplyUnlessCached refuses a returning writer's changes.
+void EndExpiredLocks(const OperationContext& context, InodeId inode, const InodeLocks& locks, LockType type) {
   const bool keeps_readers = type != LockType::kExclusiveCache && type != LockType::kMapping &&
                              locks.by_expired_session.size() <= kMaxExpiredReaderCount;
+  if (keeps_readers && type == LockType::kSharedCache && context.feature_version >= kFeatureVersion6) return;
   for (const auto& [session, expired_locks] : locks.by_expired_session) {
     const bool is_reader = expired_locks.size() == 1 && expired_locks.front().type == LockType::kSharedCache;
-    if (!keeps_readers || !is_reader) DeleteLockRecord(volume, inode, session);
+    if (!keeps_readers || !is_reader) DeleteLockRecord(context.volume, inode, session);
   }
 }
 
@@ -147,7 +149,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
     result->session = context.session;
     result->lease_epoch = delegation.delegation_epoch;
   }
-  if (result.ok() && lock.type != LockType::kUnlocked) EndExpiredLocks(volume, operation.inode, locks, lock.type);
+  if (result.ok() && lock.type != LockType::kUnlocked) EndExpiredLocks(context, operation.inode, locks, lock.type);
   return result;
 }
 

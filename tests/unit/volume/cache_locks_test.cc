@@ -104,6 +104,16 @@ TEST_F(CacheLocksTest, ExpiredReaderOutlastsOtherReadersButNoWriter) {
   EXPECT_EQ(ReclaimLocks(successor, last_successor), ErrorCode::kStale);
 }
 
+TEST_F(CacheLocksTest, ExpiredWriterOutlastsAReaderAndChangesNothingUnderIt) {
+  ASSERT_EQ(SetCacheLock(kExclusiveCache, holder_), ErrorCode::kOk);
+  const SessionId successor = ExpireSession(holder_);
+  ASSERT_EQ(SetCacheLock(kSharedCache, session), ErrorCode::kOk);
+  EXPECT_EQ(ReclaimLocks(holder_, successor), ErrorCode::kOk);
+  EXPECT_EQ(TryWrite(successor), ErrorCode::kBusy);
+  ASSERT_EQ(SetCacheLock(kUnlocked, session), ErrorCode::kOk);
+  EXPECT_EQ(TryWrite(successor), ErrorCode::kOk);
+}
+
 TEST_F(CacheLocksTest, OutlastsALockDelegation) {
   ASSERT_EQ(SetCacheLock(kExclusiveCache, holder_), ErrorCode::kOk);
   const SetLock request{.inode = file_, .lock = {.type = kShared, .owner = 1}, .requests_delegation = true};
