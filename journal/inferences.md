@@ -72,7 +72,7 @@ model test accepted them. Evidence from `fs/fuse/dir.c` at Linux commit `b212829
 | The owner is checked before any request. Only a mount without `default_permissions` skips that. | `setattr_prepare` in `fuse_do_setattr` |
 | No notification carries a mode or an owner. | `fuse_notify` |
 | An ACL is cached without a timeout, but only if nothing has forgotten the inode's ACLs since the request. | The sentinel in `get_acl` |
-| `AT_STATX_DONT_SYNC` returns the kernel's copy, and `AT_STATX_FORCE_SYNC` sends a GETATTR without any lock. | `fuse_update_get_attr` |
+| `AT_STATX_DONT_SYNC` returns the kernel's copy, and `AT_STATX_FORCE_SYNC` sends a GETATTR without any lock. Applying its reply may wait for a write through a cached handle ([host-7](bugs/page-cache/host-7.md)). | `fuse_update_get_attr` |
 
 | Wrong result | Options | Outcome |
 |---|---|---|

@@ -8,6 +8,29 @@
 namespace rowan {
 namespace {
 
+// About 3 s in all. A count rather than a deadline: a successor repeats its predecessor's attempts from the mutation
+// journal, and must reach the last of them.
+constexpr int kMaxBusyRetryCount = 19;
+constexpr Duration kMinBusyRetryDelay = 1ms;
+constexpr Duration kMaxBusyRetryDelay = 256ms;
+
+// Another host's `close` returns before its cache lock ends, so a change of a file's data outwaits a short kBusy.
+template <typename Attempt>
+Task<Result<MutationResult>> RetryWhileBusy(Runtime& runtime, Attempt attempt) {
+  Duration delay = kMinBusyRetryDelay;
+  for (int count = 0;; ++count, delay = std::min(2 * delay, kMaxBusyRetryDelay)) {
+    Result<MutationResult> result = co_await attempt();
+    if (result.code() != ErrorCode::kBusy || count == kMaxBusyRetryCount) co_return result;
+    co_await runtime.Sleep(delay);
+  }
+}
+
+bool ChangesFileData(const Operation& operation) {
+  const auto* change = std::get_if<SetAttributes>(&operation);
+  return std::holds_alternative<WriteData>(operation) || std::holds_alternative<AllocateRange>(operation) ||
+         std::holds_alternative<CopyRange>(operation) || (change != nullptr && change->size);
+}
+
 // Calls go down only: to the WriteBackCache if there is one, and from there to the SessionKeeper.
 class SessionVolumeClient final : public VolumeClient {
  public:
@@ -50,7 +73,9 @@ class SessionVolumeClient final : public VolumeClient {
     return Apply(write, std::move(data));
   }
   Task<Result<MutationResult>> WriteBuffered(WriteData write, Buffer data) override {
-    return write_back_ ? write_back_->WriteBuffered(write, std::move(data)) : Write(write, std::move(data));
+    if (!write_back_) return Write(write, std::move(data));
+    return RetryWhileBusy(pool_.runtime(),
+                          [this, write, data = std::move(data)] { return write_back_->WriteBuffered(write, data); });
   }
   Task<Status> Flush(InodeId inode) override {
     co_return write_back_ ? co_await write_back_->SyncFile(inode) : Status();
@@ -86,6 +111,13 @@ class SessionVolumeClient final : public VolumeClient {
 
   Task<Result<MutationResult>> Apply(Operation operation, BufferList data,
                                      Privilege privilege = Privilege::kUnrestricted) {
+    if (!ChangesFileData(operation)) return ApplyOnce(std::move(operation), std::move(data), privilege);
+    return RetryWhileBusy(pool_.runtime(), [this, operation = std::move(operation), data = std::move(data), privilege] {
+      return ApplyOnce(operation, data, privilege);
+    });
+  }
+
+  Task<Result<MutationResult>> ApplyOnce(Operation operation, BufferList data, Privilege privilege) {
     if (write_back_) return write_back_->Mutate(std::move(operation), std::move(data), privilege);
     const MutationOptions options{.privilege = privilege, .spread_bytes = data.size()};
     return keeper_.Commit(std::move(operation), std::move(data), options);

@@ -20,7 +20,7 @@ from mount_support import MIB, acquire_leases, requires_root, run, start_python
 from page_cache_support import (INTERFERENCE_SCRIPT, PAGE, USER_ID, act_as_user, append_bytes, create_unreadable_buffer,
                                 is_waiting_for_mount, map_beyond_end, pause_nodes, read_with_sendfile,
                                 write_with_repetition)
-from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call
+from system_call_support import IOCB_CMD_PWRITEV, create_asynchronous_call, repeat_in_process
 
 ROUND_COUNT = 20
 # Such a mount cannot watch its open files.
@@ -63,6 +63,20 @@ def test_seek_to_end_is_current_beside_stat(paths):
                 assert local.seek(0, os.SEEK_END) == size
         finally:
             paths[1].unlink()
+
+
+def test_stat_has_another_hosts_growth_beside_a_local_truncation(paths):
+    paths[0].touch()
+    acknowledged_size = multiprocessing.RawValue("q", 0)
+
+    def grow_file():
+        size = acknowledged_size.value + 1
+        os.truncate(paths[size % 2], size)
+        acknowledged_size.value = size
+
+    with repeat_in_process(grow_file) as process:
+        while (min_size := acknowledged_size.value) < 1000 and process.is_alive():
+            assert paths[0].stat().st_size >= min_size
 
 
 def test_seek_to_end_is_current_after_a_takeover(clients):

@@ -4,6 +4,8 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
+import itertools
 import mmap
 import multiprocessing
 import os
@@ -54,7 +56,7 @@ def is_path_mappable(path):
 
 
 def try_append(path, data):
-    """For a host without the file's pattern, which does not wait for the end of a lock."""
+    """For a host without the file's pattern."""
     try:
         append_bytes(path, data)
     except OSError as error:
@@ -282,6 +284,7 @@ def run_local_calls(file, path):
     os.posix_fallocate(descriptor, 0, 4 * PAGE)
     assert os.copy_file_range(descriptor, descriptor, 1, 2 * PAGE - 2, 2 * PAGE - 1) == 1
     os.fchmod(descriptor, 0o640)
+    os.utime(descriptor, (1, 1))
     os.link(path, path.with_name("link"))
     os.lseek(descriptor, 0, os.SEEK_DATA)
     os.fsync(descriptor)
@@ -389,6 +392,47 @@ with open(sys.argv[1], "ab", 0) as file:
     content = (mounts[1] / NAME).read_bytes()
     records = sorted(content[offset:offset + 70001] for offset in range(0, len(content), 70001))
     assert records == [letter * 70001 for letter in (b"a", b"b", b"c") for _ in range(20)]
+
+
+@pytest.mark.usefixtures("deadlock_watchdog")
+def test_appends_go_on_beside_another_hosts_chmod(shots_cluster):
+    """The kernel keeps the partial page of an append locked during its WRITE."""
+    local, remote = (shots_cluster.mount("shots").path / NAME for _ in range(2))
+    with open(local, "ab", 0) as file, repeat_in_process(lambda: file.write(b"x" * 5000)):
+        for mode in (0o600, 0o640) * 10:
+            os.chmod(remote, mode)
+            status = local.stat()
+            assert status.st_mode & 0o777 == mode
+            wait_until(lambda: remote.stat().st_size > status.st_size, "the appends go on")
+
+
+@pytest.mark.old_kernel
+def test_modification_time_outlasts_only_earlier_stores(mounts):
+    (mounts[0] / NAME).write_bytes(bytes(2 * PAGE))
+    with map_file(mounts[0] / NAME) as (file, mapping):
+        mapping[0] = 1
+        os.utime(file.fileno(), (1000, 1000))
+        mapping.flush()
+        assert (mounts[1] / NAME).stat().st_mtime == 1000
+        mapping[PAGE] = 1
+        mapping.flush()
+        assert (mounts[1] / NAME).stat().st_mtime > 1000
+
+
+def test_exclusive_creations_succeed_beside_crashes(shots_cluster):
+    client = shots_cluster.mount("shots")
+    indexes = itertools.count()
+
+    def create_file(directory):
+        os.close(os.open(directory / f"{next(indexes)}-shm", os.O_RDWR | os.O_CREAT | os.O_EXCL))
+
+    with contextlib.ExitStack() as creators:
+        for directory in (client.path / str(index) for index in range(8)):
+            directory.mkdir()
+            creators.enter_context(repeat_in_process(functools.partial(create_file, directory)))
+        for _ in range(3):
+            time.sleep(1)
+            client.kill_server()
 
 
 def test_dirty_pages_are_no_hole(mounts):

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint32_t kGroupId = 3001;
 constexpr size_t kRoundCount = 40;
+constexpr size_t kMaxOpenFileCount = 200;
 
 enum class Visibility : uint8_t { kInspectable, kNotInspectable };
 
@@ -28,7 +29,9 @@ class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<st
                                       .host_name = host.host().name(),
                                       .uses_write_back = uses_write_back,
                                       .chooses_gateway = false};
-    ASSERT_THAT(Run(kernel_->Mount(host.pool(), options)), IsOk());
+    LiveMountOptions mount_options;
+    mount_options.max_open_file_count = kMaxOpenFileCount;
+    ASSERT_THAT(Run(kernel_->Mount(host.pool(), options, mount_options)), IsOk());
     thread_ = &kernel_->inspector().AddThread(
         {.id = 7, .is_inspectable = visibility == Visibility::kInspectable, .credentials = {1001, {kGroupId}}});
   }
@@ -231,6 +234,55 @@ TEST_P(InspectableCallerTest, PageFaultsDoNotStarveAGrowthThatATruncationHasOver
   }
   ASSERT_TRUE(stat.is_set());
   EXPECT_EQ(kernel_->GetCachedSize(file.node), 5000);
+}
+
+TEST_P(LiveMountTest, KernelHasTheSizeOfAnAsynchronousWriteBesideATruncation) {
+  const InodeId inode = CreateFile("cache");
+  const auto file = *Run(kernel_->Open(*thread_, "cache", O_RDWR));
+  SimulatedThread& truncator =
+      kernel_->inspector().AddThread({9, /*is_inspectable=*/true, {.capabilities = UINT64_MAX}});
+  size_t later_write_count = 0;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    ASSERT_THAT(Run(kernel_->Truncate(truncator, file, 8192, /*stall=*/{})), IsOk());
+    const auto write = Start(kernel_->WriteAsynchronously(*thread_, file, 0, "data", /*delay=*/round * 1ms));
+    if (round % 2 == 0) {
+      ASSERT_THAT(Run(kernel_->Truncate(truncator, file, 0, /*stall=*/{})), IsOk());
+    } else {
+      MutateOnOtherHost(SetAttributes{.inode = inode, .size = 0});
+    }
+    ASSERT_THAT(Run(write.Get()), IsOk());
+    if (ReadOnOtherHost(inode, {0, 4})->empty()) continue;
+    ++later_write_count;
+    EXPECT_GE(kernel_->GetCachedSize(file.node), 4) << round;
+  }
+  EXPECT_GT(later_write_count, 0);
+}
+
+TEST_P(LiveMountTest, WriteWaitsForTheEndOfAnotherHostsCacheLock) {
+  const InodeId inode = CreateFile("index");
+  const auto file = *Run(kernel_->Open(*thread_, "index", O_WRONLY));
+  MutateOnOtherHost(SetLock{inode, MakeCacheLock(LockType::kSharedCache)});
+  EXPECT_FALSE(Run(kernel_->Write(*thread_, file, 0, "refused", 7)).ok());
+  const auto write = Start(kernel_->Write(*thread_, file, 0, "data", 4));
+  cluster_->RunFor(1s);
+  EXPECT_FALSE(write.is_set());
+  MutateOnOtherHost(SetLock{inode, MakeCacheLock(LockType::kUnlocked)});
+  EXPECT_THAT(Run(write.Get()), IsOk());
+  EXPECT_EQ(*ReadOnOtherHost(inode, {0, 10}), "data");
+}
+
+TEST_P(LiveMountTest, OpenBeyondTheLimitFails) {
+  std::vector<SimulatedKernel::File> files;
+  for (size_t index = 0; index < kMaxOpenFileCount; ++index) {
+    files.push_back(*Run(kernel_->Create(*thread_, std::to_string(index), O_RDONLY)));
+  }
+  CreateFile("existing");
+  const std::string expected_message = fmt::format("errno {}", ENFILE);
+  EXPECT_EQ(Run(kernel_->Open(*thread_, "existing")).status().message, expected_message);
+  EXPECT_EQ(Run(kernel_->Create(*thread_, "new", O_RDONLY)).status().message, expected_message);
+  EXPECT_THAT(Run(kernel_->Open(*thread_, "0")), IsOk());
+  ASSERT_THAT(Run(kernel_->Close(*thread_, files.back())), IsOk());
+  EXPECT_THAT(Run(kernel_->Create(*thread_, "new", O_RDONLY)), IsOk());
 }
 
 template <typename... Visibilities>

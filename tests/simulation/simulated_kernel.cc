@@ -29,8 +29,8 @@ Status ConvertErrno(int error_number) {
 
 }  // namespace
 
-Task<Status> SimulatedKernel::Mount(ServerPool& pool, VolumeClientOptions options) {
-  file_system_.emplace(*this, pool, LiveMountOptions(), std::move(options));
+Task<Status> SimulatedKernel::Mount(ServerPool& pool, VolumeClientOptions options, LiveMountOptions mount_options) {
+  file_system_.emplace(*this, pool, std::move(mount_options), std::move(options));
   ROWAN_CO_RETURN_IF_ERROR(co_await file_system_->volumes().Start());
   ROWAN_CO_RETURN_IF_ERROR(Attach(*file_system_, open("/dev/null", O_WRONLY | O_CLOEXEC)));
   const fuse_init_in init{.major = FUSE_KERNEL_VERSION, .minor = FUSE_KERNEL_MINOR_VERSION, .flags = FUSE_MAX_PAGES};
@@ -50,10 +50,10 @@ Task<Result<std::string>> SimulatedKernel::SendRequest(Thread& thread, uint32_t 
                               .gid = kNobodyId,
                               .pid = static_cast<uint32_t>(thread.id)};
   const Future<Result<std::string>> pending_reply = replies_[header.unique];
+  waiting_threads_[header.unique] = &thread;
   std::string message = EncodeStruct(header) + arguments;
   Dispatch(message);
   Result<std::string> reply = co_await pending_reply.Get();
-  thread.is_preempted = true;
   co_await PreemptThread();
   thread.is_preempted = false;
   co_return reply;
@@ -64,6 +64,8 @@ void SimulatedKernel::SendReply(const Request& /*request*/, std::span<const iove
   const auto& header = *static_cast<const fuse_out_header*>(parts.front().iov_base);
   std::string bytes;
   for (const iovec& part : parts.subspan(1)) bytes.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  // As in Linux, the thread is runnable before the write of its reply returns.
+  waiting_threads_.extract(header.unique).mapped()->is_preempted = true;
   replies_.extract(header.unique)
       .mapped()
       .Set(header.error == 0 ? Result<std::string>(bytes) : ConvertErrno(-header.error));
@@ -237,12 +239,24 @@ Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, 
   co_return Status{};
 }
 
+Task<Status> SimulatedKernel::WriteAsynchronously(Thread& thread, File file, uint64_t offset, std::string data,
+                                                  Duration delay) {
+  thread.call = {.is_submission = true};
+  const uint64_t end_offset = offset + data.size();
+  const bool is_extension = end_offset > GetCachedSize(file.node);
+  co_await runtime_.Sleep(delay);
+  const fuse_write_in write{file.handle, offset, static_cast<uint32_t>(data.size()), 0, 0, file.flags};
+  ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(thread, FUSE_WRITE, file.node, EncodeStruct(write) + data));
+  co_await RaiseCachedSize(file.node, is_extension ? end_offset : 0, /*may_have_pages=*/false);
+  co_return Status{};
+}
+
 Task<Status> SimulatedKernel::Truncate(Thread& thread, File file, uint64_t size, Duration stall) {
   thread.call = {CallKind::kTruncate};
   const fuse_setattr_in change{.valid = FATTR_SIZE | FATTR_FH, .fh = file.handle, .size = size};
   ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply,
                             co_await SendRequest(thread, FUSE_SETATTR, file.node, EncodeStruct(change)));
-  co_await runtime_.Sleep(stall);
+  if (stall > Duration::zero()) co_await runtime_.Sleep(stall);
   inodes_[file.node] = {DecodeTrailingStruct<fuse_attr>(reply), ++attribute_version_};
   co_return Status{};
 }

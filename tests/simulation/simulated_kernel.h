@@ -29,7 +29,7 @@ class SimulatedKernel final : public FuseConnection {
       : FuseConnection(memory, {.page_limit = kRequestPageCount}), runtime_(runtime) {}
   ~SimulatedKernel() override { CancelHandlers(); }
 
-  Task<Status> Mount(ServerPool& pool, VolumeClientOptions options);
+  Task<Status> Mount(ServerPool& pool, VolumeClientOptions options, LiveMountOptions mount_options = {});
 
   // An empty `name` is the root directory.
   Task<Result<fuse_attr>> Stat(Thread& thread, std::string name);
@@ -46,6 +46,8 @@ class SimulatedKernel final : public FuseConnection {
   // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each. `stall` is as in Truncate.
   Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes,
                      Duration stall = {});
+  // An AIO write, which does not raise a size that exceeded its end at its submission. Its request waits for `delay`.
+  Task<Status> WriteAsynchronously(Thread& thread, File file, uint64_t offset, std::string data, Duration delay);
   // An ftruncate whose thread stalls for `stall` before it applies the reply, while its CPU time advances.
   Task<Status> Truncate(Thread& thread, File file, uint64_t size, Duration stall);
   // A page fault has no `call`. The kernel ignores a short reply, as it does beside another call on the file.
@@ -73,6 +75,7 @@ class SimulatedKernel final : public FuseConnection {
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
+  Task<> WriteDirtyPages(uint64_t) override { return DelayNotification(); }
   Task<> RaiseSizeWithoutDrop(uint64_t node, uint64_t size) override { return RaiseCachedSize(node, size, true); }
   Task<std::string> FindInodeLink(uint64_t, pid_t id) override { co_return callers_.Find(id) ? "link" : ""; }
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override;
@@ -96,6 +99,7 @@ class SimulatedKernel final : public FuseConnection {
   SimulatedCallers callers_{runtime_};
   Thread& refresh_thread_ = callers_.AddThread({.id = kRefreshThreadId, .is_inspectable = true});
   std::map<uint64_t, Future<Result<std::string>>> replies_;
+  std::map<uint64_t, Thread*> waiting_threads_;  // By request id.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Inode> inodes_;
   std::map<std::string, uint64_t> entries_;

@@ -194,6 +194,15 @@ Task<std::optional<InodeStatus>> DeviceConnection::RefreshInode(uint64_t node, s
   co_return *status;
 }
 
+// Older kernels end `syncfs` once the WRITE requests are queued. The GETATTR of a probe follows them in that queue.
+Task<> DeviceConnection::WriteDirtyPages(uint64_t node) {
+  if (!threads_) co_return;
+  co_await runtime_.RunBlocking(
+      [probe = MakeProbe(node)] { RunWithPrivateDescriptors(-1, [&] { probe.SyncMount(); }); });
+  std::ignore = co_await RefreshInode(node, /*link=*/"");
+  while (std::ranges::count(ListNodesOfRequests(FUSE_WRITE), node) > 0) co_await runtime_.Sleep(1ms);
+}
+
 bool DeviceConnection::IsRefreshThread(pid_t thread_id) const {
   return refresh_count_ > 0 && tgkill(getpid(), thread_id, 0) == 0;
 }

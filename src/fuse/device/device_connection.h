@@ -33,6 +33,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   void InvalidateAttributes(uint64_t node) override;
   Task<> InvalidateContent(uint64_t node, ByteRange range) override;
   Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
+  Task<> WriteDirtyPages(uint64_t node) override;
   Task<> RaiseSizeWithoutDrop(uint64_t node, uint64_t size) override;
   Task<std::string> FindInodeLink(uint64_t node, pid_t thread_id) override;
   std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override {

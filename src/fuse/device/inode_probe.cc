@@ -85,4 +85,12 @@ std::optional<InodeStatus> InodeProbe::Refresh(std::string link) const {
   return status;
 }
 
+void InodeProbe::SyncMount() const {
+  if (FindDeviceNumber(mount_point) != device_number) return;
+  const long descriptor = syscall(SYS_openat, AT_FDCWD, mount_point.c_str(), O_RDONLY | O_DIRECTORY);
+  if (descriptor < 0) return;
+  syscall(SYS_syncfs, descriptor);
+  syscall(SYS_close, descriptor);
+}
+
 }  // namespace rowan

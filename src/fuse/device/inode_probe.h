@@ -34,6 +34,10 @@ struct InodeProbe {
   // It waits for the mount's replies and changes the thread's working directory: use RunWithPrivateDescriptors.
   std::optional<InodeStatus> Refresh(std::string link) const;
 
+  // Starts the write-back of all dirty pages of the mount, with the same requirements as Refresh. The close of a
+  // directory, unlike that of the inode, needs no inode's lock.
+  void SyncMount() const;
+
   std::string mount_point;
   dev_t device_number = 0;
   uint64_t node = 0;

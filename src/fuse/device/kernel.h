@@ -29,6 +29,9 @@ class Kernel {
   // It waits for kernel locks that a request may hold, and first writes back the dirty pages. An empty `range` extends
   // to the end of the file.
   virtual Task<> InvalidateContent(uint64_t node, ByteRange range) = 0;
+  // Returns once the pages that were dirty at the call have been written. It drops none, because a read into a mapping
+  // may be filling them, and needs no inode's lock. It does nothing if the mount point cannot be opened.
+  virtual Task<> WriteDirtyPages(uint64_t node) = 0;
   // Raises the kernel's file size to at least `size`. Unlike a reply with attributes, it zeroes no part of any page. It
   // does not suspend without `may_have_pages`, which says whether a page can be locked or dirty.
   virtual Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) = 0;

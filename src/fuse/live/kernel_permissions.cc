@@ -9,7 +9,7 @@ constexpr size_t kMaxInodeCount = 16 * 1024;
 // An update occupies one of the 64 worker threads, and its GETATTR may need another for a notification. That GETATTR
 // waits for a query and a flush of the floor, and after a takeover every open file needs an update.
 constexpr size_t kMaxUpdateCount = 16;
-// An attempt fails only because of a request that began before the update.
+// An attempt fails only because of a request that began before the update, or of a write to a cached file.
 constexpr int kMaxUpdateAttemptCount = 32;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxUpdateRetryDelay = 50ms;

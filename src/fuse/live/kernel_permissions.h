@@ -43,7 +43,8 @@ class KernelPermissions {
 
   // Call it before the reply to a LOOKUP or GETATTR. `is_open` says whether this host has a handle of the file.
   Task<> PrepareReply(Attributes attributes, bool is_open);
-  // Call it first in every other request whose reply makes the kernel discard the attributes of `inode`.
+  // Call it first in every other request whose reply makes the kernel discard the attributes of `inode`, unless
+  // that request holds a page lock: the update's probe may wait for it.
   Task<> WaitForUpdate(InodeId inode);
   // The attributes for a GETATTR of Kernel::RefreshInode.
   Task<Result<Attributes>> AnswerUpdate(InodeId inode);

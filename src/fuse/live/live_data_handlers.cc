@@ -115,7 +115,9 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
   const bool is_cached = page_cache_.IsCached(part.inode);
   WriteData write{
       .inode = part.inode, .offset = part.range.offset, .is_append = (file.flags & O_APPEND) != 0 && !is_cached};
-  co_await kernel_permissions_.WaitForUpdate(part.inode);
+  // A write through a cached handle holds the locks of its inode and of a partial page, which the update's probe may
+  // need.
+  if (!is_cached) co_await kernel_permissions_.WaitForUpdate(part.inode);
   Caller caller = GetCaller(request);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
   ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));

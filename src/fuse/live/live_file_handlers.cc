@@ -70,7 +70,7 @@ class LiveFileSystem::PendingHandle {
     }
     if (IsWritable(flags)) co_await owner_.HoldSuperblock(handle_);
     ROWAN_CO_ASSIGN_OR_RETURN(const bool is_cached, co_await owner_.mappable_files_.PrepareOpen(
-                                                        *file_, handle_, IsWritable(flags), attributes));
+                                                        *file_, handle_, IsWritable(flags), attributes, has_entry));
     auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
     usage.is_readable &= !is_cached;
     attributes = co_await owner_.watcher_.PrepareOpen(attributes, usage);
@@ -168,6 +168,11 @@ Status LiveFileSystem::CheckHandle(fuse_ino_t node, uint64_t handle) const {
 
 Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
                                     fuse_file_info file) {
+  if (IsOpenFileLimitReached() && !client_.mutation_journal().HasInheritedMutation()) {
+    co_return ReplyError(request, ENFILE);
+  }
+  ++creation_count_;
+  const absl::Cleanup on_end = [this] { --creation_count_; };
   CreateInode creation = MakeCreation(request, directory, name, mode);
   creation.is_open_for_writing = IsWritable(file.flags);
   creation.is_anonymous = name == kTemporaryFileName;
@@ -219,6 +224,7 @@ Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file
       nfs_listings_.ReplaceIfRemoved(
           caller.thread_id(), InodeId(node),
           co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags, open_files_.contains(InodeId(node)))));
+  if (IsOpenFileLimitReached() && !open_files_.contains(attributes.inode)) co_return ReplyError(request, ENFILE);
   PendingHandle handle(*this, attributes.inode, file.flags);
   co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
 }

@@ -44,6 +44,7 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
       client_(client),
       nodes_(nodes),
       snapshots_(snapshots),
+      max_open_file_count_(options.max_open_file_count),
       watcher_(connection.runtime(), client, options.can_hold_leases,
                std::bind_front(&LiveFileSystem::UpdateKernel, this), page_cache_),
       kernel_cache_(connection, nodes, client.reader(), client.retained_memory(), options.uses_kernel_cache, watcher_),
@@ -377,6 +378,10 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
+  // A later write-back of earlier stores would replace the time. During a truncation, the kernel writes no page.
+  if (change.modification_time && !change.size && MayHaveDirtyPages(change.inode)) {
+    co_await connection().WriteDirtyPages(nodes_.GetNode(change.inode));
+  }
   const auto size_change = page_cache_.BeginSizeChange(change.size ? change.inode : InodeId());
   const uint64_t update_count = watcher_.update_count();
   std::optional<Attributes> unchanged_file;

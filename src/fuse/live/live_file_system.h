@@ -71,6 +71,7 @@ class LiveFileSystem final : public FileSystem {
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   bool IsOpenForWriting(InodeId inode) const;
+  bool IsOpenFileLimitReached() const { return open_files_.size() + creation_count_ >= max_open_file_count_; }
   // As OpenFile::CheckHandle.
   Status CheckHandle(fuse_ino_t node, uint64_t handle) const;
   Caller GetCaller(fuse_req_t request) const {
@@ -193,6 +194,8 @@ class LiveFileSystem final : public FileSystem {
   VolumeClient& client_;
   const NodeMap nodes_;
   SnapshotFileSystem& snapshots_;
+  const size_t max_open_file_count_;
+  size_t creation_count_ = 0;  // Of the CREATE requests that may yet add an open file.
   bool has_refused_caller_ = false;
   bool was_change_refused_ = false;
   InodeWatcher watcher_;

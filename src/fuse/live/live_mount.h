@@ -7,6 +7,7 @@
 #include "client/volume_client.h"
 #include "fuse/supervisor/mount_point.h"
 #include "fuse/supervisor/supervisor_link.h"
+#include "rpc/schema/session_limits.h"
 
 namespace rowan {
 
@@ -24,6 +25,8 @@ struct LiveMountOptions : MountOptions {
   bool uses_kernel_cache = false;
   // The names of the files that allow MAP_SHARED: see MappableFiles.
   std::vector<std::string> mappable_patterns;
+  // Of one volume. A further open gets ENFILE.
+  size_t max_open_file_count = kMaxHeldInodeCount;
   ClusterId cluster_id;         // For file handles.
   bool can_hold_leases = true;  // ServeLiveMount sets it from the pool's options.
 };

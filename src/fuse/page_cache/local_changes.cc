@@ -5,6 +5,19 @@
 #include "fuse/page_cache/open_file_pages.h"
 
 namespace rowan {
+namespace {
+
+// For a thread that has the reply to its truncation, and has not run since.
+constexpr Duration kTruncationReplyTimeout = 5s;
+
+// Whether `call` is a synchronous write to which a request for `range` can belong.
+bool MayIncludeWrite(const SystemCall& call, ByteRange range) {
+  const uint64_t offset = call.offset.value_or(range.offset);
+  return call.kind == CallKind::kWrite && offset <= range.offset &&
+         (call.is_vectored || range.offset - offset + range.length <= call.count);
+}
+
+}  // namespace
 
 bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
   if (IsCached(inode)) return false;  // The offset of an append is then right.
@@ -42,6 +55,7 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   };
   ROWAN_CO_RETURN_IF_ERROR(co_await change);
   file->refused_write_offset.reset();
+  co_await RestoreSizeAfterWrite(*file, part);
   // The kernel may have read the range again since it has dropped it, and older kernels do not drop it at all.
   if (file->page_end_offset > range.offset && file->min_size > range.offset) {
     const Semaphore::Permit permit = co_await LockFile(*file);
@@ -49,6 +63,22 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   }
   co_await PrepareExtension(part.inode, range.offset + range.length, part.thread_id);
   co_return Status{};
+}
+
+Task<> PageCache::RestoreSizeAfterWrite(File& file, CallPart part) {
+  const uint64_t end_offset = part.range.offset + part.range.length;
+  if (end_offset > file.peak_size) co_return;
+  // A synchronous write holds the inode's lock, and so overlaps no size change of this host.
+  const bool overlaps_size_change = size_changes_.contains(file.inode);
+  while (size_changes_.contains(file.inode)) co_await size_change_ended_.Wait();
+  std::ignore = co_await LockFile(file);  // A refresh may be lowering the size.
+  if (end_offset <= file.min_size) co_return;
+  if (!overlaps_size_change) {
+    const SystemCall call = co_await kernel_.inspector().FindSystemCall(part.thread_id, WaitingRequest::kTransfer);
+    if (MayIncludeWrite(call, part.range)) co_return;
+  }
+  co_await file.replies.WaitForSizeChanges(IsBindingReply, kernel_.runtime().Now() + kTruncationReplyTimeout);
+  std::ignore = co_await RefreshSize(file.inode);
 }
 
 Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thread_id) {

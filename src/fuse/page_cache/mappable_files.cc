@@ -67,7 +67,7 @@ bool MappableFiles::ShouldCache(const File& file) {
 }
 
 Task<Result<bool>> MappableFiles::PrepareOpen(OpenFile& open_file, uint64_t handle, bool is_writable,
-                                              Attributes attributes) {
+                                              Attributes attributes, bool has_entry) {
   const InodeId inode = open_file.inode();
   const TimePoint deadline = connection_.runtime().Now() + (is_writable ? kWriterLockTimeout : kReaderLockTimeout);
   File& file = FindOrAddFile(open_file);  // It lasts as long as `handle`.
@@ -81,7 +81,7 @@ Task<Result<bool>> MappableFiles::PrepareOpen(OpenFile& open_file, uint64_t hand
     permit.emplace(co_await file.mutex.Acquire());
   }
   if (permit && needs_lock()) {
-    if (file.stale_handles.contains(handle)) co_return MakeError(ErrorCode::kStale);
+    if (!has_entry && file.stale_handles.contains(handle)) co_return MakeError(ErrorCode::kStale);
     const Status status = co_await AcquireLock(file, is_writable, deadline);
     if (status.code == ErrorCode::kWouldBlock && is_writable) {
       LogWarning("a mappable file cannot be opened for writing while another host has it open: {}", status);
@@ -89,7 +89,7 @@ Task<Result<bool>> MappableFiles::PrepareOpen(OpenFile& open_file, uint64_t hand
     }
     if (!status.ok() && (is_writable || !IsLockRefusal(status.code))) co_return status;
     if (status.ok() && !cached_inodes_.contains(inode)) {
-      const Status caching = co_await page_cache_.BeginCaching(attributes, handle);
+      const Status caching = co_await page_cache_.BeginCaching(attributes, handle, has_entry);
       if (caching.code == ErrorCode::kStale) file.stale_handles = file.handles;
       ROWAN_CO_RETURN_IF_ERROR(caching);
       RecordCaching(file, RetainedRecord(client_.retained_memory(), RecordKind::kCachedFile));

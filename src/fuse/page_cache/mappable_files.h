@@ -25,8 +25,9 @@ class MappableFiles {
   // Call it before the reply to a LOOKUP or CREATE of a regular file.
   void RecordName(InodeId inode, const std::string& name);
   // Call it before the reply that opens `handle`. Returns whether the handle is cached. A writable one that conflicts
-  // with another host is kBusy. RemoveHandle must follow in any case.
-  Task<Result<bool>> PrepareOpen(OpenFile& open_file, uint64_t handle, bool is_writable, Attributes attributes);
+  // with another host is kBusy. RemoveHandle must follow in any case. `has_entry` is true for a CREATE.
+  Task<Result<bool>> PrepareOpen(OpenFile& open_file, uint64_t handle, bool is_writable, Attributes attributes,
+                                 bool has_entry);
   // For a file that a previous process of this mount has opened. Returns whether it is cached.
   bool RestoreFile(OpenFile& open_file);
   // Call it before OpenFile::RemoveHandle, which waits for the release of the cache lock.

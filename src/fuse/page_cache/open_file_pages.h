@@ -53,6 +53,7 @@ struct PageCache::File : KernelInode {
   }
   // Call it after each change of `size`, `min_size` or `outgrown_sizes`.
   void RetainSizes() {
+    if (GetMaxSize() < kMaxFileBytes) peak_size = std::max(peak_size, GetMaxSize());
     RetainedSizes sizes{inode, min_size, GetMaxSize()};
     for (const ByteRange& range : outgrown_sizes) sizes.min_bytes = std::min(sizes.min_bytes, range.offset);
     if (std::exchange(retained_sizes, sizes) != sizes && HasWritableHandle()) record.Store(sizes);
@@ -94,6 +95,7 @@ struct PageCache::File : KernelInode {
   std::map<uint64_t, int> handle_flags;
   std::optional<Attributes> attributes;
   uint64_t min_size = 0;     // Of the kernel's size, and of the data behind every cached page.
+  uint64_t peak_size = 0;    // The highest size that the kernel may have had since the first open.
   uint64_t next_size = 0;    // While pages are dropped before a growth.
   uint64_t raised_size = 0;  // While the kernel is notified of a growth.
   // The lowest end of the short reads that were accepted below the kernel's size or `next_size`, since a drop began.

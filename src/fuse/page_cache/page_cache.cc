@@ -83,7 +83,7 @@ void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
   notification_waits_.Spawn(ForgetFile(file));
 }
 
-Task<Status> PageCache::BeginCaching(Attributes attributes, uint64_t handle) {
+Task<Status> PageCache::BeginCaching(Attributes attributes, uint64_t handle, bool has_entry) {
   const InodeId inode = attributes.inode;
   const auto file = FindOrAddFile(attributes);
   AddHandle(*file, handle, O_RDONLY);
@@ -92,7 +92,8 @@ Task<Status> PageCache::BeginCaching(Attributes attributes, uint64_t handle) {
   const Semaphore::Permit permit = co_await LockFile(*file);
   co_await kernel_.InvalidateContent(file->node, {});  // The kernel then also ignores all earlier replies.
   // A mount without root cannot probe a file that nobody has open. The replies of another path walk lower the size.
-  if (file->size.MayBeLarger()) {
+  // The repetition of a CREATE would find the name that its first attempt has committed.
+  if (file->size.MayBeLarger() && !has_entry) {
     file->size.max_bytes = file->size.bytes;
     co_return MakeError(ErrorCode::kStale);
   }
@@ -140,8 +141,11 @@ void PageCache::KernelInode::WatchReplyWithSize(uint64_t reply_size) {
 
 Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
   KernelInode& inode = FindOrAddClosedFile(attributes);
-  if (inode.data_end_offset > attributes.size ||
-      (attributes.size > inode.size.bytes && size_changes_.contains(attributes.inode))) {
+  // During this host's truncation `stat` shows the kernel's size, which an overtaken reply has not raised. The kernel
+  // may have begun one whose request has yet to arrive, so a size that has changed is confirmed when it is sent again.
+  const bool is_unconfirmed = attributes.size == inode.size.bytes && inode.size.may_be_smaller;
+  if (inode.data_end_offset > attributes.size || (is_unconfirmed && inode.has_had_other_size) ||
+      ((attributes.size > inode.size.bytes || is_unconfirmed) && size_changes_.contains(attributes.inode))) {
     // The file counts as open during the notification, so that other replies wait for it.
     const auto file = FindOrAddFile(attributes);
     const absl::Cleanup forget = [&] { notification_waits_.Spawn(ForgetFile(file)); };

@@ -67,7 +67,8 @@ class PageCache {
 
   // For MappableFiles, once it has the cache lock: drops all pages, and gives the kernel the file's size. Until
   // EndCaching, the other methods then leave both alone. After kStale, the kernel's repetition of the open succeeds.
-  Task<Status> BeginCaching(Attributes attributes, uint64_t handle);
+  // With `has_entry`, the reply is that of a CREATE, whose size the kernel takes unconditionally.
+  Task<Status> BeginCaching(Attributes attributes, uint64_t handle, bool has_entry);
   void RestoreCaching(InodeId inode);
   void EndCaching(InodeId inode) { cached_files_.erase(inode); }
   bool IsCached(InodeId inode) const { return cached_files_.contains(inode); }
@@ -176,6 +177,9 @@ class PageCache {
   // Sets `raised` once the kernel has at least the file's size: to true if the kernel's size exceeds `size` and the
   // file's does not.
   Task<> RefreshAfterTruncation(std::shared_ptr<File> file, uint64_t size, Future<bool> raised);
+  // For a committed write that may be asynchronous. The kernel raises its size after such a write only if the write
+  // ended beyond that size at its submission, and a truncation may have lowered the size since.
+  Task<> RestoreSizeAfterWrite(File& file, CallPart part);
   Task<Semaphore::Permit> LockFile(File& file);
   bool HasOutdatedPages(const File& file, const Attributes& attributes) const;
   // These six require LockFile.

@@ -16,4 +16,7 @@ inline constexpr Duration kMinSessionTimeout = 10s;
 // How often a live mount asks whether its grant squashes root.
 inline constexpr Duration kRootSquashCheckInterval = 5s;
 
+// Per session report. A gateway refuses a longer list, so a mount opens no more files of one volume.
+inline constexpr size_t kMaxHeldInodeCount = 1 << 20;
+
 }  // namespace rowan
