@@ -9,13 +9,13 @@
 #include "gateway/squashed_reads.h"
 #include "rpc/client_throttle.h"
 #include "rpc/schema/audit.h"
+#include "rpc/schema/session_limits.h"
 #include "rpc/schema/transaction_support.h"
 #include "rpc/schema/tree_job_support.h"
 
 namespace rowan {
 namespace {
 
-constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
 constexpr size_t kMaxReturnedKeyCount = 64;
 constexpr size_t kTreeCacheBytes = 1 * kMiB;

@@ -407,7 +407,9 @@ def test_appends_go_on_beside_another_hosts_chmod(shots_cluster):
 
 
 @pytest.mark.old_kernel
-def test_modification_time_outlasts_only_earlier_stores(mounts):
+@pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["write-through", "write-back"])
+def test_modification_time_outlasts_only_earlier_stores(shots_cluster, options):
+    mounts = [shots_cluster.mount("shots", *options).path for _ in range(2)]
     (mounts[0] / NAME).write_bytes(bytes(2 * PAGE))
     with map_file(mounts[0] / NAME) as (file, mapping):
         mapping[0] = 1
