@@ -154,16 +154,20 @@ def test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published
 def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(clusters):
     primary, standby = clusters
     primary.run("access", "grant", "vendor", "--volume", "assets", "--write")
+    primary.run("release", "publish", "nightly", "assets")
     primary.run("mirror", "assets", "--to", standby.config)
     primary.run("access", "revoke", "vendor")
     primary.run("snapshot", "create", "assets", "hourly")
     import_file(primary, "assets:large", os.urandom(8 << 20))
+    primary.run("release", "publish", "nightly")
     update = primary.spawn("mirror", "assets", "--to", standby.config, "--rate-limit", "32K")
     wait_until(lambda: "hourly" in standby.run("snapshot", "list", "assets").stdout, "the snapshot has arrived")
     update.kill()
     update.wait()
     recover_volumes(standby, ["assets"])
     assert list_grants(standby) == []
+    # The current release has not arrived, so the previous one is recovered.
+    assert standby.run("release", "list", "nightly", check=False).returncode == 0
 
 
 def test_release_is_not_recovered_with_the_mirror_of_a_deleted_namesake(clusters):

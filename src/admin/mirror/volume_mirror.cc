@@ -428,6 +428,34 @@ class MirrorUpdate {
     co_return std::move(page.files);
   }
 
+  // `settings_`, but in place of a release that comes after `version`, the one that the mirror has saved for that
+  // channel, unless another has replaced it by `version`.
+  Task<Result<MirroredSettings>> SelectSettingsForRound(Version version) {
+    const auto get_version = [&](const MirroredRelease& release) {
+      const auto found = release.snapshots.find(source_.name);
+      return found != release.snapshots.end() ? found->second : Version();
+    };
+    const auto is_later = [&](const MirroredRelease& release) { return get_version(release) > version; };
+    MirroredSettings settings = settings_;
+    if (std::ranges::none_of(ListEntries<MirroredRelease>(settings), is_later)) co_return settings;
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus target, co_await ReadTargetStatus());
+    const MirroredSettings saved_settings = target.settings.value_or(MirroredSettings());
+    for (const MirroredRelease& saved : ListEntries<MirroredRelease>(saved_settings)) {
+      const bool is_replaced = std::ranges::any_of(versions_, [&](const auto& entry) {
+        return entry.first > get_version(saved) && entry.first <= version &&
+               std::ranges::count(entry.second.mirrored_snapshots, MakeMirroredReleaseName(saved.channel, entry.first),
+                                  &MirroredSnapshot::name) > 0;
+      });
+      for (MirroredSetting& setting : settings.entries) {
+        auto* const release = std::get_if<MirroredRelease>(&setting);
+        if (release != nullptr && release->channel == saved.channel && is_later(*release) && !is_replaced) {
+          *release = saved;
+        }
+      }
+    }
+    co_return settings;
+  }
+
   Task<Result<FinishMirrorRound>> MakeFinishStep(Version version, bool is_last) {
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage,
                               co_await link_.QuerySource({source_.id, version}, GetUsageQuery()));
@@ -439,7 +467,7 @@ class MirrorUpdate {
     }
     if (writer_->feature_version() >= kFeatureVersion6) {
       // With each round, so that a promotion after an interrupted update has no settings older than its content.
-      step.settings = settings_;
+      ROWAN_CO_ASSIGN_OR_RETURN(step.settings, co_await SelectSettingsForRound(version));
     } else if (is_last && writer_->feature_version() >= kFeatureVersion5) {
       for (MirroredSetting& setting : step.settings.emplace(settings_).entries) {
         if (auto* release = std::get_if<MirroredRelease>(&setting)) release->volume_ids.clear();
