@@ -286,6 +286,9 @@ def create_archived_show(create_cluster, server, tmp_path, contents, url=None):
 
 def test_replica_without_the_old_objects_is_refused_during_an_outage(create_cluster, fuse, server, proxy, tmp_path):
     cluster, bucket, prefix = create_archived_show(create_cluster, server, tmp_path, {"plate": b"frames"}, proxy.url)
+    # Only a deleted volume has the objects, and its clone reads them.
+    cluster.run("volume", "clone", "show", "sequel")
+    cluster.run("volume", "delete", "show", "--force")
     proxy.fault = lambda _: create_error(404, "NoSuchBucket")
     replica, url = server.create_bucket(), f"http://127.0.0.1:{server.port}"
     server.send_request("PUT", f"/{replica}/{prefix}owner", body=server.send_request("GET", f"/{bucket}/{prefix}owner"))

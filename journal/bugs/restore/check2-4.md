@@ -8,6 +8,8 @@
 
 **Fix.** The new URL must also have one of the oldest objects of each volume, for up to 64 volumes. That is a sample, so the docs ask for `fsck` afterwards.
 
-**Cost.** One listing and one read for each such volume.
+The first version sampled only live volumes with a cold class, and so missed a deleted source of a clone (check5-2).
+
+**Cost.** One listing for each volume, and one read for each sample.
 
 **Test.** `test_replica_without_the_old_objects_is_refused_during_an_outage`.

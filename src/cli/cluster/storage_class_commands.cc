@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/clone_sources.h"
 #include "admin/s3_calls.h"
 #include "cli/commands.h"
 #include "cli/common/output.h"
@@ -109,11 +110,10 @@ Result<uint64_t> ProbeBucket(AdminClient& admin, const ProbeS3ClassRequest& requ
 Result<std::vector<ObjectId>> SampleBucketObjects(AdminClient& admin, PlacementGroupId group) {
   constexpr size_t kMaxSampleCount = 64;
   std::set<ObjectId> objects;
-  ROWAN_ASSIGN_OR_RETURN(const auto volumes, admin.CallCatalog(ListVolumesRequest()));
-  for (const VolumeOverview& volume : volumes) {
-    if (!volume.info.cold_policy || objects.size() == kMaxSampleCount) continue;
-    ROWAN_ASSIGN_OR_RETURN(const auto page,
-                           admin.CallVolume(ListVolumeObjectsRequest{volume.info.group, volume.info.id}));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, ListVolumesWithObjects(admin));
+  for (const VolumeInfo& volume : volumes) {
+    if (objects.size() == kMaxSampleCount) break;
+    ROWAN_ASSIGN_OR_RETURN(const auto page, admin.CallVolume(ListVolumeObjectsRequest{volume.group, volume.id}));
     const auto found = std::ranges::find_if(page, [&](const ObjectUsage& usage) {
       return usage.forward && usage.forward->object.placement.group() == group;
     });
