@@ -13,6 +13,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [background-steps](background-steps.md): Background work in small steps
 - [baseline](baseline.md): The baseline
 - [benchmarks](benchmarks.md): The benchmarks and their parameters
+- [bounded-lists](bounded-lists.md): Bounded lists prove nothing by absence
 - [branches](branches.md): Branches: the private copy of a transaction
 - [buckets](buckets.md): An S3 bucket as a storage class
 - [bulk-lanes](bulk-lanes.md): Short calls beside bulk data
@@ -30,6 +31,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [commit-pipeline](commit-pipeline.md): The commit pipeline
 - [create-queue](create-queue.md): Why a create waited in a busy cluster
 - [cuts](cuts.md): Cuts of a busy volume
+- [default-release](default-release.md): The default release
 - [delayed-duplicates](delayed-duplicates.md): Delayed duplicates of commands without a session
 - [delegation](delegation.md): Delegation and grant patterns
 - [destructive-commands](destructive-commands.md): Destructive commands without a terminal
@@ -92,6 +94,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [page-faults](page-faults.md): Fresh memory on the write path
 - [partial-failures](partial-failures.md): Partial failures, and a health check that is true
 - [partial-releases](partial-releases.md): Partial releases and candidates
+- [path-authority](path-authority.md): What a command in a mount may do
 - [path-grants](path-grants.md): Grants for a directory
 - [permissions](permissions.md): Permission checks in shared directories
 - [pinned-namespaces](pinned-namespaces.md): Mount namespaces for pinned jobs
@@ -108,6 +111,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [recoding](recoding.md): Recoding, and clusters that grow or shrink
 - [releases](releases.md): Releases: the cut, activation and retirement
 - [render-wave](render-wave.md): The speed of the render wave and of live mounts
+- [restored-clusters](restored-clusters.md): Restored clusters
 - [revert](revert.md): Reverts and scheduled snapshots
 - [revisions](revisions.md): Conditional administrative commands
 - [rocksdb](rocksdb.md): What Rowan assumes of RocksDB
@@ -133,6 +137,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [staging-timeout](staging-timeout.md): A bounded wait for staged payload
 - [storage-classes](storage-classes.md): Storage classes
 - [store-steady-state](store-steady-state.md): The stores' background work under sustained load
+- [sync-relay](sync-relay.md): Receiving `sync` before Linux 6.18
 - [task-exchanges](task-exchanges.md): The exchanges of a render task with the leader
 - [term-polls](term-polls.md): Validations in two round trips
 - [tls-cipher](tls-cipher.md): The TLS cipher
@@ -172,7 +177,10 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [access-7-squashed-snapshot-search](bugs/access/access-7-squashed-snapshot-search.md): A squashed host could not search a 0711 directory of a snapshot
 - [access-8-squashed-privilege-removal](bugs/access/access-8-squashed-privilege-removal.md): A squashed host could not remove privileges
 - [access-9-squashed-root-acl](bugs/access/access-9-squashed-root-acl.md): Squashed root was refused what `nobody` may do
+- [admin-3-export-omits-hard-link](bugs/access/admin-3-export-omits-hard-link.md): admin-3: an export under a path grant omitted a hard-linked file
 - [client4-6-squashed-root-loses-capabilities](bugs/access/client4-6-squashed-root-loses-capabilities.md): A squashed root's refused call still removed capabilities
+- [export-16](bugs/access/export-16.md): export-16: any NFS user could enter any open transaction
+- [export-2](bugs/access/export-2.md): export-2: NFS ignored POSIX ACLs
 - [gate10-2-old-squash-before-the-upgrade](bugs/access/gate10-2-old-squash-before-the-upgrade.md): gate10-2: before `cluster upgrade`, an old grant still squashed root for good
 - [gate10-3-open-snapshot-list-escapes-squash](bugs/access/gate10-3-open-snapshot-list-escapes-squash.md): gate10-3: a descriptor in `.snapshots` escaped a new root squash
 - [history-8-close-without-grant](bugs/access/history-8-close-without-grant.md): A close during a revoked grant leaked the lock and the mark
@@ -185,14 +193,26 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [late11-2-idle-volume-not-squashed](bugs/access/late11-2-idle-volume-not-squashed.md): late11-2: a new root squash misses the snapshots of an idle volume
 - [lock3-3-refused-call-removes-capabilities](bugs/access/lock3-3-refused-call-removes-capabilities.md): A squashed root's refused call removed a file's capabilities
 - [old-grant-squash](bugs/access/old-grant-squash.md): A gateway's old grant squashed root for good
+- [operator13-9](bugs/access/operator13-9.md): operator13-9: a publisher could cancel, hold and drop releases of volumes without a grant
 - [operator7-4-removed-gateway-commits](bugs/access/operator7-4-removed-gateway-commits.md): A removed gateway went on acknowledging writes
 - [operator7-6-certificates](bugs/access/operator7-6-certificates.md): Three faults of certificates
+- [s3-plain-http](bugs/access/s3-plain-http.md): s3-plain-http: a bucket URL without TLS was accepted silently
+- [spec-11](bugs/access/spec-11.md): spec-11: a path grant showed files that were deleted before it
+- [spec-12](bugs/access/spec-12.md): spec-12: the status page showed private names to every local user
 
 ## Bugs: directories
 
+- [admin-11-revert-charges-removed-link](bugs/directories/admin-11-revert-charges-removed-link.md): admin-11: a revert charged a file to a directory that no longer had it
 - [client4-9-two-renamed-names](bugs/directories/client4-9-two-renamed-names.md): A caller in another PID namespace got ESTALE for two renamed siblings
 - [client9-2-directory-moved-onto-cached-name](bugs/directories/client9-2-directory-moved-onto-cached-name.md): client9-2: a directory that was moved onto a cached name gave ESTALE
 - [copy-hides-snapshots](bugs/directories/copy-hides-snapshots.md): `tree copy` could create `.snapshots`
+- [export-10](bugs/directories/export-10.md): export-10: through NFS, a directory that another host was changing was listed as empty
+- [export-13](bugs/directories/export-13.md): export-13: an imported empty file had no `close` event
+- [export-14](bugs/directories/export-14.md): export-14: `tree copy` took a relative source from another directory
+- [export-17](bugs/directories/export-17.md): export-17: an audit record of a transaction had a directory's former name
+- [export-3](bugs/directories/export-3.md): export-3: `tree copy` read outside its container's bind mount
+- [export-4](bugs/directories/export-4.md): export-4: the change feed named paths that never existed
+- [export-6](bugs/directories/export-6.md): export-6: the change feed reported the removal of a file that existed
 - [history-6-moved-directory-estale](bugs/directories/history-6-moved-directory-estale.md): Paths below a moved directory gave ESTALE beside other renames
 - [KB15-two-hosts-win-one-rename](bugs/directories/KB15-two-hosts-win-one-rename.md): Two hosts won one rename, for callers in another PID namespace
 - [lock3-2-hidden-caller-estale](bugs/directories/lock3-2-hidden-caller-estale.md): A caller in another PID namespace got ESTALE for a path with two renamed components
@@ -218,6 +238,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [connector-4-restored-cluster-accepted](bugs/floors/connector-4-restored-cluster-accepted.md): A client accepted a restored cluster that had caught up
 - [fence5-1-fallback-in-home-directory](bugs/floors/fence5-1-fallback-in-home-directory.md): A mount waited for its user's home directory
 - [fence8-1-state-disk-delays-mappings](bugs/floors/fence8-1-state-disk-delays-mappings.md): A stalled state disk made mappings miss acknowledged writes
+- [floor-torn-first-write](bugs/floors/floor-torn-first-write.md): floor-torn-first-write: a torn first save could lower a host's floor
 - [kb19-release-floor-failed-disk](bugs/floors/kb19-release-floor-failed-disk.md): The release floor was lost with a failed state disk
 - [release-floor-after-restore](bugs/floors/release-floor-after-restore.md): A host accepted a restored cluster that had reused its release number
 - [release-frozen-restart](bugs/floors/release-frozen-restart.md): A killed server is not replaced while its state disk is frozen (open)
@@ -225,10 +246,13 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: locks
 
+- [client13-4](bugs/locks/client13-4.md): client13-4: a transaction committed over a silent host's lock, and the host then overwrote it
 - [client4-3-inherited-description-locks](bugs/locks/client4-3-inherited-description-locks.md): A new open file kept the locks of a closed one
 - [client4-5-range-locks-after-takeover](bugs/locks/client4-5-range-locks-after-takeover.md): After a takeover from 0.3, unlocking a lost range left the mount failing
 - [connector-12-smb-shared-lock](bugs/locks/connector-12-smb-shared-lock.md): An SMB shared lock ended with another handle
 - [history4-7-interrupted-reclaim-loses-locks](bugs/locks/history4-7-interrupted-reclaim-loses-locks.md): A fault during the reclaim of locks lost locks that nobody had taken
+- [host-2](bugs/locks/host-2.md): host-2: a reader discarded a silent host's unsaved stores
+- [host-9](bugs/locks/host-9.md): host-9: a write got EBUSY after another host's close had returned
 - [lock3-1-late-release-ends-flock](bugs/locks/lock3-1-late-release-ends-flock.md): The late RELEASE of a closed file ends a later flock
 - [lock7-1-closed-waiter-keeps-lock](bugs/locks/lock7-1-closed-waiter-keeps-lock.md): A lock outlasted the `fcntl` that failed with EBADF
 - [lock7-2-failed-reclaims](bugs/locks/lock7-2-failed-reclaims.md): Sixteen failed reclaims of locks left a host's open files unfinished
@@ -244,6 +268,11 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: mirrors
 
+- [admin-1](bugs/mirrors/admin-1.md): admin-1: a mirror of the previous release with a grant was not refused after the upgrade
+- [admin-4](bugs/mirrors/admin-4.md): admin-4: a promoted mirror hid hard-linked files from a path grant
+- [admin-5](bugs/mirrors/admin-5.md): admin-5: a promoted mirror charged a removed name's directory
+- [admin-6](bugs/mirrors/admin-6.md): admin-6: a mirror never got the directory quotas that were set before its cluster's confirmation
+- [admin-7](bugs/mirrors/admin-7.md): admin-7: a mirror of a mirror went back in time
 - [backup-11-resync-refused](bugs/mirrors/backup-11-resync-refused.md): A failback was refused for good after a new copy
 - [backup-12-resync-keeps-block-size](bugs/mirrors/backup-12-resync-keeps-block-size.md): A block mirror kept an unsent size after a resync
 - [backup-13-restored-snapshot-deleted](bugs/mirrors/backup-13-restored-snapshot-deleted.md): An update deleted a snapshot that was restored in the mirror
@@ -266,6 +295,11 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [move10-3-release-that-the-mirror-has-passed](bugs/mirrors/move10-3-release-that-the-mirror-has-passed.md): move10-3: a mirror lacks a current release whose version it has passed
 - [operator-5-mirror-grant-on-old-catalog](bugs/mirrors/operator-5-mirror-grant-on-old-catalog.md): A mirror grant became a read grant on an old catalog
 - [operator-8-demote-before-upgrade](bugs/mirrors/operator-8-demote-before-upgrade.md): `volume demote` reported an outage before the confirmation
+- [operator13-1](bugs/mirrors/operator13-1.md): operator13-1: an open file on a mirror went back to the bytes of the last full release
+- [operator13-4](bugs/mirrors/operator13-4.md): operator13-4: a mirror filled holes up to whole blocks, and exceeded the quota after a promotion
+- [operator13-5](bugs/mirrors/operator13-5.md): operator13-5: the mirror's copy of a partial release had the live volume's unfinished marks
+- [operator13-6](bugs/mirrors/operator13-6.md): operator13-6: `volume promote` printed a release of new and deleted volumes
+- [operator13-7](bugs/mirrors/operator13-7.md): operator13-7: a promotion after an interrupted update brought back a revoked grant
 - [operator2-5-directory-stays-writable](bugs/mirrors/operator2-5-directory-stays-writable.md): `export` left read-only directories writable
 - [operator2-8-switch-back-restores-old-settings](bugs/mirrors/operator2-8-switch-back-restores-old-settings.md): A switch and back brought back a withdrawn release and a revoked grant
 - [operator4-2-omitted-file-reads-as-zeros](bugs/mirrors/operator4-2-omitted-file-reads-as-zeros.md): A mirror's omitted file read as zeros after a switch back
@@ -287,6 +321,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: mounts
 
+- [client13-2](bugs/mounts/client13-2.md): client13-2: one crash ended a mount whose named site or gateway had gone
+- [client13-3](bugs/mounts/client13-3.md): client13-3: after an unmount, Samba served the directory beneath the mount point
 - [client2-2-signals](bugs/mounts/client2-2-signals.md): A stop ended a read, and some fatal signals ended no write
 - [client2-3-first-access-refused](bugs/mounts/client2-3-first-access-refused.md): A user's first access to mount --all failed with EACCES
 - [client2-4-buffer-lost-at-expiry](bugs/mounts/client2-4-buffer-lost-at-expiry.md): Buffered writes were lost when their session expired
@@ -300,11 +336,16 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [copy3-6-fsck-misses-lost-data](bugs/mounts/copy3-6-fsck-misses-lost-data.md): copy3-6: `fsck` passes a mirror whose files lack data
 - [dead-mount-handle](bugs/mounts/dead-mount-handle.md): dead-mount-handle: a mount that has ended calls a valid handle stale (open)
 - [execve-1-inspection-blocks-on-old-kernels](bugs/mounts/execve-1-inspection-blocks-on-old-kernels.md): An inspection waits for an execve before Linux 5.8
+- [export-18](bugs/mounts/export-18.md): export-18: `rowan-failover` killed a healthy server during a long revert
+- [export-5](bugs/mounts/export-5.md): export-5: `rowan-failover` accepted a `--write-back` mount, and Samba lost an answered write
 - [fence5-3-descriptor-of-reused-name](bugs/mounts/fence5-3-descriptor-of-reused-name.md): `cp` wrote into the old volume of a reused name
-- [handle-after-restore](bugs/mounts/handle-after-restore.md): handle-after-restore: a file handle can open a newer file in a restored cluster (open)
+- [handle-after-restore](bugs/mounts/handle-after-restore.md): handle-after-restore: a file handle could open a newer file in a restored cluster
 - [history-10-setattr-loses-handle](bugs/mounts/history-10-setattr-loses-handle.md): A repeated truncation lost its handle
 - [history-7-takeover-crash](bugs/mounts/history-7-takeover-crash.md): A takeover crashed while the catalog was slow
 - [history-9-write-fails-after-restart](bugs/mounts/history-9-write-fails-after-restart.md): A write that failed after a restart left no mark
+- [host-4](bugs/mounts/host-4.md): host-4: a takeover just after a locked file was reopened ended the mount
+- [host-5](bugs/mounts/host-5.md): host-5: after a takeover, two hosts wrote one mappable file
+- [host-6](bugs/mounts/host-6.md): host-6: after a takeover, a write to a mappable file hung for good
 - [kb11-failed-change-applies-after-read](bugs/mounts/kb11-failed-change-applies-after-read.md): A failed change applied after a later read
 - [KB17-hidden-calls-are-split](bugs/mounts/KB17-hidden-calls-are-split.md): Hidden calls are split before Linux 6.13
 - [kb18-paused-guest-stale-lease](bugs/mounts/kb18-paused-guest-stale-lease.md): Open: a paused guest without a hypervisor's clock reads stale data
@@ -312,12 +353,13 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB22-stale-owner-and-mode](bugs/mounts/KB22-stale-owner-and-mode.md): A new owner got EPERM, and access used an old mode
 - [KB34-unexplained-exits](bugs/mounts/KB34-unexplained-exits.md): KB34: a site and a gateway may have ended without a log line
 - [KB36-snapshot-ends-under-reader](bugs/mounts/KB36-snapshot-ends-under-reader.md): A rotation ended a long read under `.snapshots`
-- [KB4-syncfs-saves-nothing](bugs/mounts/KB4-syncfs-saves-nothing.md): syncfs saves nothing with --write-back
+- [KB4-syncfs-saves-nothing](bugs/mounts/KB4-syncfs-saves-nothing.md): KB4: syncfs saves nothing with --write-back
 - [KB43-spurious-errors](bugs/mounts/KB43-spurious-errors.md): Spurious EINTR, ESTALE, EOVERFLOW and ENOSPC (open)
 - [KB46-memory-bounds](bugs/mounts/KB46-memory-bounds.md): KB46: memory has no single bound per NBD server or `mount --all`
 - [KB9-refused-open-on-old-mount](bugs/mounts/KB9-refused-open-on-old-mount.md): A mount that 0.2 created emptied a running program
 - [kernel-cache-start](bugs/mounts/kernel-cache-start.md): kernel-cache-start: a stopped mount and a starved caller left a directory's attributes stale
 - [killed-creator-leaves-file-open](bugs/mounts/killed-creator-leaves-file-open.md): A killed creator left its file `open`
+- [limit-9](bugs/mounts/limit-9.md): limit-9: open files beyond the limit ended the session
 - [mount-15-stale-root-acl](bugs/mounts/mount-15-stale-root-acl.md): Under --all, the ACL of a volume's root was stale
 - [mount-16-lease-after-restart](bugs/mounts/mount-16-lease-after-restart.md): After a restart, a saved open file could not be renamed elsewhere
 - [mount-20-umount-in-outage](bugs/mounts/mount-20-umount-in-outage.md): umount in an outage leaves both processes (open)
@@ -329,6 +371,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [removed-file-opens-by-handle](bugs/mounts/removed-file-opens-by-handle.md): A handle opened a file that had been removed
 - [review-10-thread-limit](bugs/mounts/review-10-thread-limit.md): review-10: a node aborts if it cannot start a thread
 - [ring-keeps-lock](bugs/mounts/ring-keeps-lock.md): ring-keeps-lock: a killed mount's successor never starts (fixed)
+- [spec-7](bugs/mounts/spec-7.md): spec-7: a snapshot was purged under a file that had been opened through a fenced gateway
 - [stress-13-address-space](bugs/mounts/stress-13-address-space.md): stress-13: a mount crashes under `ulimit -v`, and its crash handler loops
 - [stress-4-many-open-files](bugs/mounts/stress-4-many-open-files.md): stress-4: above 16,384 open files, each call waits for seconds
 - [sync-umount-waits-for-cluster](bugs/mounts/sync-umount-waits-for-cluster.md): Open: `umount` of a block mount waits for a `sync` that waits for the cluster
@@ -356,10 +399,14 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [client7-4-snapshot-read-into-mapping](bugs/page-cache/client7-4-snapshot-read-into-mapping.md): An `O_DIRECT` read of a snapshot into a shared mapping deadlocked the mount
 - [client9-1-reads-through-overlayfs](bugs/page-cache/client9-1-reads-through-overlayfs.md): A read through overlayfs got EINTR, or lost its bytes in a mapping
 - [client9-4-mmap-blocks-all-workers](bugs/page-cache/client9-4-mmap-blocks-all-workers.md): client9-4 to client9-6: one process's `mmap` blocked all workers of a mount
+- [core13-1](bugs/page-cache/core13-1.md): core13-1: an io_uring read was torn by a plain overwrite
+- [core13-2](bugs/page-cache/core13-2.md): core13-2: a split AIO read was torn by a large commit
 - [cpu-time-inference](bugs/page-cache/cpu-time-inference.md): cpu-time-inference: a thread seemed to have run although it had not
 - [history4-2-paused-gateway-stale-mapping](bugs/page-cache/history4-2-paused-gateway-stale-mapping.md): A paused gateway left a running host's mapping stale
 - [history4-3-mapped-store-regrows-file](bugs/page-cache/history4-3-mapped-store-regrows-file.md): An earlier mapped store regrew a file that another host had truncated
 - [history4-4-mapping-older-than-read](bugs/page-cache/history4-4-mapping-older-than-read.md): A mapping was older than the same thread's preceding read
+- [host-10](bugs/page-cache/host-10.md): host-10: an exclusive creation of a mappable file got EEXIST after a crash
+- [host-7](bugs/page-cache/host-7.md): host-7: another host's chmod deadlocked a write to a mappable file
 - [KB12-stale-mappings](bugs/page-cache/KB12-stale-mappings.md): Mappings were stale after a write had returned
 - [KB13-false-end-of-file](bugs/page-cache/KB13-false-end-of-file.md): A first copy and a direct asynchronous read reported a false end of file
 - [KB14-spliced-zeros](bugs/page-cache/KB14-spliced-zeros.md): Spliced data turned into zeros
@@ -368,6 +415,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB33-sqlite-wal-deadlock](bugs/page-cache/KB33-sqlite-wal-deadlock.md): SQLite in WAL mode deadlocked between two hosts
 - [KB35-append-beside-faults](bugs/page-cache/KB35-append-beside-faults.md): A write hung beside page faults after another host's truncation
 - [late-watched-reads](bugs/page-cache/late-watched-reads.md): late-watched-reads: mappings and splices on a slow host missed an acknowledged change (fixed)
+- [mapped-mtime](bugs/page-cache/mapped-mtime.md): mapped-mtime: saving a store replaced a later modification time
 - [mount-1-read-into-mapping](bugs/page-cache/mount-1-read-into-mapping.md): A read into a shared mapping left zero pages
 - [mount-10-append-flag-at-stale-size](bugs/page-cache/mount-10-append-flag-at-stale-size.md): RWF_APPEND wrote at a stale size
 - [mount-11-stale-seek-end](bugs/page-cache/mount-11-stale-seek-end.md): SEEK_END returned an old size
@@ -399,6 +447,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [read10-3-direct-read-refused-beside-mmap](bugs/page-cache/read10-3-direct-read-refused-beside-mmap.md): read10-3: a synchronous `O_DIRECT` read got EINTR beside a long `mmap`
 - [read10-4-mmap-takes-all-store-slots](bugs/page-cache/read10-4-mmap-takes-all-store-slots.md): read10-4: one process's long `mmap` blocked other processes' reads into their mappings
 - [read10-5-overlay-metadata-copy](bugs/page-cache/read10-5-overlay-metadata-copy.md): A read of an overlay's metadata copy gets EINTR, or loses its bytes in a mapping (open)
+- [record-1](bugs/page-cache/record-1.md): record-1: an asynchronous write beside a truncation left a false end of file
+- [shard-1](bugs/page-cache/shard-1.md): shard-1: stat showed an old size during this host's truncate
 - [sig6-1-dirty-mapping-stalls-another-hosts-write](bugs/page-cache/sig6-1-dirty-mapping-stalls-another-hosts-write.md): A dirty mapped page stalled another host's write, and the mapping stayed stale
 - [sizes-1-repeated-hidden-truncation](bugs/page-cache/sizes-1-repeated-hidden-truncation.md): A second failed asynchronous write extended a shortened file with zeros
 - [sizes-2-probe-zeroes-spliced-page](bugs/page-cache/sizes-2-probe-zeroes-spliced-page.md): Lowering the kernel's size zeroes a page in a pipe
@@ -409,15 +459,30 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: releases
 
+- [admin-2-partial-release-after-promotion](bugs/releases/admin-2-partial-release-after-promotion.md): admin-2: a partial release split a transaction after a promotion
+- [branch-3-partial-release-splits-directory-change](bugs/releases/branch-3-partial-release-splits-directory-change.md): branch-3: a partial release had half of a transaction that changed a directory
+- [branch-5-partial-release-splits-hard-links](bugs/releases/branch-5-partial-release-splits-hard-links.md): branch-5: a partial release had half of a transaction with hard links
+- [branch-8-partial-release-counts-directory-twice](bugs/releases/branch-8-partial-release-counts-directory-twice.md): branch-8: a partial release after a revert blocked its channel
+- [branch-9-diff-omits-acl-after-partial-release](bugs/releases/branch-9-diff-omits-acl-after-partial-release.md): branch-9: a diff omitted a directory's ACL after a partial release
+- [client13-1](bugs/releases/client13-1.md): client13-1: an opened release gave EIO on a site that had it
 - [client7-7-orphan-loses-its-pin](bugs/releases/client7-7-orphan-loses-its-pin.md): A process lost its pin if its parent exited during its first lookup
 - [core3-1-site-discards-whole-map](bugs/releases/core3-1-site-discards-whole-map.md): core3-1: a site discards its whole map for a damaged shard's
 - [core3-4-host-cache-keeps-zeros](bugs/releases/core3-4-host-cache-keeps-zeros.md): A host's caches kept the zeros of a damaged site map
 - [core4-1-peers-spread-zeros](bugs/releases/core4-1-peers-spread-zeros.md): A cache group wrote a damaged map's zeros into a new disk cache
 - [drain-probe-in-a-transaction](bugs/releases/drain-probe-in-a-transaction.md): A mount's probe of a drain counted as part of a transaction
+- [export-1](bugs/releases/export-1.md): export-1: through NFS, `current` went back to an old release
+- [export-11-partial-release-during-revert](bugs/releases/export-11-partial-release-during-revert.md): export-11: a partial release during a revert had link counts of -1
+- [host-1](bugs/releases/host-1.md): host-1: a job in the mount point took its files for absent after a remount
+- [host-3](bugs/releases/host-3.md): host-3: a process outside a job stayed on an old release
+- [host-8](bugs/releases/host-8.md): host-8: a killed inner job continued on the outer job's release
 - [KB20-orphaned-job-mixes-releases](bugs/releases/KB20-orphaned-job-mixes-releases.md): An orphaned job mixed releases
 - [KB47-cache-group-behind-slow-site](bugs/releases/KB47-cache-group-behind-slow-site.md): KB47: cache groups collapse behind a slow site
+- [limit-3](bugs/releases/limit-3.md): limit-3: with 40 sites and 13 releases of 1,000 volumes, the catalog collapsed
+- [limit-5](bugs/releases/limit-5.md): limit-5: above 40 MiB of releases, no channel could publish
 - [meta-C-release-has-zeros](bugs/releases/meta-C-release-has-zeros.md): meta-C: a release has zeros for file data
+- [multi-file-release-by-default](bugs/releases/multi-file-release-by-default.md): multi-file-release: by default a release could have half an asset
 - [operator-11-pinned-mount-feature-version](bugs/releases/operator-11-pinned-mount-feature-version.md): A `--no-failover` mount never learned of the confirmation
+- [operator13-8](bugs/releases/operator13-8.md): operator13-8: `release activate` made a candidate current that no running site had
 - [operator9-3-hold-revives-deleted-release](bugs/releases/operator9-3-hold-revives-deleted-release.md): operator9-3: a hold revived a deleted channel's release
 - [release-1-held-release-gets-estale](bugs/releases/release-1-held-release-gets-estale.md): A read of a held release got ESTALE
 - [release-10-released-block-volume](bugs/releases/release-10-released-block-volume.md): A published block volume was unreadable
@@ -447,8 +512,30 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [site-1-damaged-site-and-shard](bugs/releases/site-1-damaged-site-and-shard.md): A site served a damaged map as verified if the shard's was damaged too
 - [site-2-failed-poll-keeps-caches](bugs/releases/site-2-failed-poll-keeps-caches.md): A host kept what it had read from an unverified site if its polls failed
 - [site-3-removal-of-the-only-site](bugs/releases/site-3-removal-of-the-only-site.md): `node drain` and `node remove` accepted the only site
+- [spec-3](bugs/releases/spec-3.md): spec-3: a pinned job read the file beneath a mount in its release
 - [stress-5-site-report-scans](bugs/releases/stress-5-site-report-scans.md): stress-5: a site with many released volumes stalls
 - [stress-6-release-mount-descriptors](bugs/releases/stress-6-release-mount-descriptors.md): A release mount ran out of descriptors
+
+## Bugs: restore
+
+- [admin-15](bugs/restore/admin-15.md): admin-15: a resync of a restored volume redirected open files and path grants
+- [admin-16](bugs/restore/admin-16.md): admin-16: the mirror of a restored source was advised to delete the only copy
+- [bucket-copy-takes-over](bugs/restore/bucket-copy-takes-over.md): bucket-copy-takes-over: a copy got the bucket of a stopped original without `--take-over`
+- [check2-1](bugs/restore/check2-1.md): check2-1: a path grant reached another directory through the snapshot of a forced resync
+- [check2-2](bugs/restore/check2-2.md): check2-2: the restore runbook ended by revoking the volume's grants
+- [check2-3](bugs/restore/check2-3.md): check2-3: a full bucket could not be freed after a stop of all stores
+- [check2-4](bugs/restore/check2-4.md): check2-4: `storage-class set --s3` accepted an empty replica during an outage of the bucket
+- [design-1](bugs/restore/design-1.md): design-1: a late site served the discarded release that had the same number
+- [discarded-topology](bugs/restore/discarded-topology.md): discarded-topology: a site that survived a restore kept the discarded grants
+- [tier-1](bugs/restore/tier-1.md): tier-1: a restore test deleted archived objects of the running original
+- [tier-11](bugs/restore/tier-11.md): tier-11: `storage-class set --s3` accepted a replica that had none of the data
+- [tier-15](bugs/restore/tier-15.md): tier-15: a take-over kept the objects of the original's later generations
+- [tier-16](bugs/restore/tier-16.md): tier-16: a gateway that had kept its disk silently blocked a restored cluster
+- [tier-18](bugs/restore/tier-18.md): tier-18: `storage-class set` accepted credentials that could neither put nor delete
+- [tier-2](bugs/restore/tier-2.md): tier-2: a second restore read another file's bytes from the bucket
+- [tier-3](bugs/restore/tier-3.md): tier-3: a site that kept running served cached bytes of the discarded history
+- [tier-4](bugs/restore/tier-4.md): tier-4: a site that returned late served discarded bytes from its disk
+- [tier-5](bugs/restore/tier-5.md): tier-5: a late site never staged a release whose number it had seen before a restore
 
 ## Bugs: servers
 
@@ -494,6 +581,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [operator-3-hosts-miss-replacement](bugs/servers/operator-3-hosts-miss-replacement.md): Hosts never found the replacement of their only gateway or site
 - [operator-4-unstarted-cell](bugs/servers/operator-4-unstarted-cell.md): A cell that never started could not be removed
 - [operator-7-emptied-node-misses-catalog](bugs/servers/operator-7-emptied-node-misses-catalog.md): An emptied node could not find a replaced catalog
+- [operator13-2](bugs/servers/operator13-2.md): operator13-2: `node remove` discarded the only copy of a clone's data
 - [operator2-10-relayed-call-during-upgrade](bugs/servers/operator2-10-relayed-call-during-upgrade.md): A cut link during a rolling upgrade failed every call
 - [operator2-4-quorum-in-one-domain](bugs/servers/operator2-4-quorum-in-one-domain.md): Added meta servers put a quorum into one failure domain
 - [operator2-9-remove-store-while-peer-refills](bugs/servers/operator2-9-remove-store-while-peer-refills.md): `node remove` discarded a stopped store while its peers were refilling
@@ -509,6 +597,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [review-6-stalled-log](bugs/servers/review-6-stalled-log.md): review-6: a stalled state disk hangs a mount at its next log line
 - [review-7-failed-flush](bugs/servers/review-7-failed-flush.md): review-7: a store stays down after its flushes work again
 - [snapshot-many-open-files](bugs/servers/snapshot-many-open-files.md): snapshot-many-open-files: a snapshot times out beside 2 million open files (open)
+- [spec-5](bugs/servers/spec-5.md): spec-5: a gateway that had not saved its topology served a deleted volume
 - [stop-1-silent-meta-server](bugs/servers/stop-1-silent-meta-server.md): A meta server went silent, without a line in its log
 - [store-3-fsck-during-move](bugs/servers/store-3-fsck-during-move.md): `fsck` missed lost objects during a move
 - [stress-10-deep-key](bugs/servers/stress-10-deep-key.md): stress-10: a deeply dotted key crashes a command
@@ -517,7 +606,11 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: space
 
+- [admin-13](bugs/space/admin-13.md): admin-13: `1M` was read as one minute
+- [branch-10-clone-of-purged-source](bugs/space/branch-10-clone-of-purged-source.md): branch-10: a clone got the content of an older clone
 - [clone-inode-count](bugs/space/clone-inode-count.md): clone-inode-count: a clone counted files that were removed just before it was made
+- [core13-3-commit-fills-meta-disks](bugs/space/core13-3-commit-fills-meta-disks.md): core13-3, core13-6: a commit or a revert filled the meta disks for good
+- [core13-5-no-deletion-on-full-disks](bugs/space/core13-5-no-deletion-on-full-disks.md): core13-5: on nearly full meta disks, nothing could be deleted where transactions are required
 - [core3-2-gc-purges-before-upgrade](bugs/space/core3-2-gc-purges-before-upgrade.md): core3-2: `gc` purges deleted snapshots before the upgrade
 - [core4-2-move-fills-target](bugs/space/core4-2-move-fills-target.md): A move filled the disks of its target
 - [core4-3-second-drain-fills-stores](bugs/space/core4-3-second-drain-fills-stores.md): A second drain filled the stores
@@ -545,9 +638,11 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [meta10-2-shared-bytes-counted-twice](bugs/space/meta10-2-shared-bytes-counted-twice.md): meta10-2: full stores purge deleted snapshots of a file that was appended to and copied
 - [mount-21-fallocate-quota](bugs/space/mount-21-fallocate-quota.md): fallocate accepted a range that could not fit the quota
 - [quota-1-silent-allowance-fails-writes](bugs/space/quota-1-silent-allowance-fails-writes.md): A write that fits its quota gets EIO beside a silent host
+- [recall-symlink](bugs/space/recall-symlink.md): recall-symlink: `volume recall` of a symlink did nothing and succeeded
 - [review-9-restart-on-full-disk](bugs/space/review-9-restart-on-full-disk.md): review-8 and review-9: no node restarts on a full disk
 - [shrink-1-layout-narrowed-on-stale-reports](bugs/space/shrink-1-layout-narrowed-on-stale-reports.md): A shrink recoded data that did not fit
 - [shrink-2-removal-of-dead-store-forces-recoding](bugs/space/shrink-2-removal-of-dead-store-forces-recoding.md): shrink-2: removing a dead store forced a recoding that could not fit
+- [spec-10](bugs/space/spec-10.md): spec-10: a deletion purged a snapshot that could still be restored
 - [store-1-defragmentation-unshares-copies](bugs/space/store-1-defragmentation-unshares-copies.md): Defragmentation unshared copies until the stores were full
 - [store-2-compaction-drops-third-copy](bugs/space/store-2-compaction-drops-third-copy.md): Compaction replaced three copies by two
 - [store-4-snapshot-keeps-removed-file](bugs/space/store-4-snapshot-keeps-removed-file.md): A snapshot keeps files that were removed just before it
@@ -562,12 +657,15 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [store3-5-repair-fills-stores-during-outage](bugs/space/store3-5-repair-fills-stores-during-outage.md): Repair during an outage of two stores fills the others
 - [store3-6-gateway-crash-during-drain](bugs/space/store3-6-gateway-crash-during-drain.md): A drain crashed a gateway while hosts wrote large files
 - [stress-1-compaction-deletes-snapshot-payload](bugs/space/stress-1-compaction-deletes-snapshot-payload.md): stress-1: compaction deletes payload that snapshots need
+- [tier-12](bugs/space/tier-12.md): tier-12: `fsck` listed intact files, and omitted damaged ones, for one bad byte in a bucket
+- [tier-14](bugs/space/tier-14.md): tier-14: the recall of a clone omitted what only its snapshots share with the source
 - [xattr-1-removal-on-full-meta-disks](bugs/space/xattr-1-removal-on-full-meta-disks.md): xattr-1: `removexattr` got ENOSPC on nearly full meta disks
 
 ## Bugs: tests
 
 - [asan-1-log-queue-leak](bugs/tests/asan-1-log-queue-leak.md): asan-1: a forked process leaked its log queue
 - [floor-shared-memory-left-by-tests](bugs/tests/floor-shared-memory-left-by-tests.md): Test runs filled /dev/shm with floors
+- [gateway-rebalancing-tail](bugs/tests/gateway-rebalancing-tail.md): gateway-rebalancing-tail: the sessions of a failed gateway took over 10 s to even out
 - [injector-drained-store-returns](bugs/tests/injector-drained-store-returns.md): The simulation took a correct refusal of a store's removal for a bug
 - [KB48-seed-dependent-tests](bugs/tests/KB48-seed-dependent-tests.md): Equal packet loss moves a session with a few seeds
 - [KB49-loosened-tests](bugs/tests/KB49-loosened-tests.md): Tests had been loosened for known bugs
@@ -578,8 +676,24 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: transactions
 
+- [branch-1-commit-skips-moved-directory](bugs/transactions/branch-1-commit-skips-moved-directory.md): branch-1: a commit changed a directory's entries and not its inode
+- [branch-11](bugs/transactions/branch-11.md): branch-11: nested jobs failed if their transactions had the same number
+- [branch-6-commit-ignores-revoked-link](bugs/transactions/branch-6-commit-ignores-revoked-link.md): branch-6: a commit ignored the revoked directory of a hard link
+- [branch-7](bugs/transactions/branch-7.md): branch-7: a view vanished after a commit on a deleted volume
 - [commit-moved-directory](bugs/transactions/commit-moved-directory.md): A commit changes a directory that has been moved out of its owner's reach
+- [core13-4-removed-tree-refuses-commit](bugs/transactions/core13-4-removed-tree-refuses-commit.md): core13-4: a removed tree made a later commit conflict
+- [export-15](bugs/transactions/export-15.md): export-15: `transaction begin` with a relative path changed another directory
+- [export-7](bugs/transactions/export-7.md): export-7: a transaction wrote through a read-only bind mount
+- [export-9](bugs/transactions/export-9.md): export-9: an open transaction outlasted a lockout
 - [import-view-name](bugs/transactions/import-view-name.md): `import` creates the name of a view in the live volume
+- [limit-7-commit-log-of-deep-tree](bugs/transactions/limit-7-commit-log-of-deep-tree.md): limit-7: a commit of 2,000 deep directories wrote 493 MiB
+- [record-3](bugs/transactions/record-3.md): record-3: a view gave ESTALE beside an unrelated rename
+- [record-5](bugs/transactions/record-5.md): record-5: a commit ignores a file that another host has opened but not written
+- [retargeted-symlink](bugs/transactions/retargeted-symlink.md): retargeted-symlink: `transaction run` wrote to the live volume through a retargeted symlink
+- [spec-1](bugs/transactions/spec-1.md): spec-1: a transaction overwrote files below a read-only mount
+- [spec-13](bugs/transactions/spec-13.md): spec-13: root without `CAP_SYS_ADMIN` lost its permissions under `transaction run`
+- [spec-14](bugs/transactions/spec-14.md): spec-14: a hangup aborted `nohup rowan transaction run`
+- [spec-2](bugs/transactions/spec-2.md): spec-2: `transaction run` hid a volume that was mounted below its directory
 
 ## Bugs: transfer
 
@@ -597,18 +711,23 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [backup-3-stale-data-in-holes](bugs/transfer/backup-3-stale-data-in-holes.md): A mirror returned a deleted version's bytes in holes
 - [backup-4-truncated-sparse-source](bugs/transfer/backup-4-truncated-sparse-source.md): `import` stored zeros for a truncated sparse source
 - [backup-9-import-of-symlink](bugs/transfer/backup-9-import-of-symlink.md): `import` of a symlink replaced a file of another name
+- [client13-5](bugs/transfer/client13-5.md): client13-5: a user's export failed at a hard link into a directory of mode 0444
 - [copy3-1-subset-import-ends-mark](bugs/transfer/copy3-1-subset-import-ends-mark.md): copy3-1: an import with `--exclude` ends the mark of a running one
 - [copy3-2-old-import-keeps-mark](bugs/transfer/copy3-2-old-import-keeps-mark.md): copy3-2: a repeated import of 0.3 leaves the first one's mark
+- [design-2](bugs/transfer/design-2.md): design-2: `export --delete` to a relative path emptied another directory
 - [export-misses-unfinished-links](bugs/transfer/export-misses-unfinished-links.md): `export` did not name some unfinished files
 - [import-1-earlier-import-ends-later-mark](bugs/transfer/import-1-earlier-import-ends-later-mark.md): An import ended the mark of one that had failed meanwhile
 - [import-upgrade-mark](bugs/transfer/import-upgrade-mark.md): import-upgrade: an import that is repeated across `cluster upgrade` keeps its first mark
 - [KB24-changed-file-skipped](bugs/transfer/KB24-changed-file-skipped.md): A repeated copy skipped a changed file of equal size and time
 - [operator4-1-import-survives-revert](bugs/transfer/operator4-1-import-survives-revert.md): An import whose session had expired went on after a revert
+- [spec-9](bugs/transfer/spec-9.md): spec-9: `import` and `export` removed a directory without `--delete`
 - [stress-8-transfer-descriptors](bugs/transfer/stress-8-transfer-descriptors.md): `import` and `export` failed with 1,024 descriptors
 - [stress-9-import-under-rate-limit](bugs/transfer/stress-9-import-under-rate-limit.md): `import` failed under a low rate limit
 
 ## Bugs: unfinished-files
 
+- [branch-2-moved-import-is-released](bugs/unfinished-files/branch-2-moved-import-is-released.md): branch-2: a partial release had a failed import that had been moved
+- [branch-4-transactional-import-keeps-mark](bugs/unfinished-files/branch-4-transactional-import-keeps-mark.md): branch-4: repeating a failed import did not end its mark
 - [call5-1-synced-file-marked-after-restart](bugs/unfinished-files/call5-1-synced-file-marked-after-restart.md): After a restart of the mount, a synced file was marked at a clean shutdown
 - [client2-8-failed-allocation](bugs/unfinished-files/client2-8-failed-allocation.md): A failed allocation or a killed creator released an empty file
 - [client7-1-job-with-two-files](bugs/unfinished-files/client7-1-job-with-two-files.md): A job that needs a second file to finish its first failed nearly every publish
@@ -625,6 +744,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [copy3-5-deferred-rename-fails-with-estale](bugs/unfinished-files/copy3-5-deferred-rename-fails-with-estale.md): The loser of a deferred rename got ESTALE
 - [cut-1-slow-replacement-is-split](bugs/unfinished-files/cut-1-slow-replacement-is-split.md): A cut fell between two renames on a loaded cluster
 - [cut-2-hold-without-drain](bugs/unfinished-files/cut-2-hold-without-drain.md): A new shard leader admitted a hold between two renames
+- [export-8](bugs/unfinished-files/export-8.md): export-8: a file that an NFS client had saved stayed open
 - [handover-1-publish-waits-for-pause](bugs/unfinished-files/handover-1-publish-waits-for-pause.md): A publish takes over 3 s if the catalog changes its leader
 - [history-3-interrupted-truncation](bugs/unfinished-files/history-3-interrupted-truncation.md): A failed open released an empty file
 - [history4-5-failed-open-leaks-handle](bugs/unfinished-files/history4-5-failed-open-leaks-handle.md): An `open` that failed after a restart of the mount leaked its handle
@@ -633,6 +753,9 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB16-unnoticed-killed-writers](bugs/unfinished-files/KB16-unnoticed-killed-writers.md): Several kinds of killed writer left no mark
 - [KB41-long-overlapping-writers](bugs/unfinished-files/KB41-long-overlapping-writers.md): Two writers of 20 s failed a publish
 - [KB7-refused-smb-overwrite](bugs/unfinished-files/KB7-refused-smb-overwrite.md): A refused SMB overwrite had emptied a locked file
+- [limit-1-clone-forgets-marks](bugs/unfinished-files/limit-1-clone-forgets-marks.md): limit-1: a clone released the unfinished files beyond the 256th
+- [limit-2-snapshot-forgets-imports](bugs/unfinished-files/limit-2-snapshot-forgets-imports.md): limit-2: a snapshot forgot the failed imports beyond the 256th
+- [limit-8-removed-tree-fails-publish](bugs/unfinished-files/limit-8-removed-tree-fails-publish.md): limit-8: a removed tree failed a publish
 - [mark8-1-second-signal](bugs/unfinished-files/mark8-1-second-signal.md): A second signal hid the one that `sigwait` had received
 - [mark8-3-lenient-last-drain](bugs/unfinished-files/mark8-3-lenient-last-drain.md): A publish with a timeout below 16 s failed beside overlapping writers
 - [mark8-5-temporary-name-after-backup](bugs/unfinished-files/mark8-5-temporary-name-after-backup.md): A release lacked a file that was replaced through a temporary name
@@ -651,3 +774,4 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [release-3-killed-mapping-writer](bugs/unfinished-files/release-3-killed-mapping-writer.md): The file of a killed mapping writer was released
 - [sig6-2-signaled-writer-with-second-handle](bugs/unfinished-files/sig6-2-signaled-writer-with-second-handle.md): A signaled writer left no mark if it had closed a second handle
 - [size-limit-unmarked-file](bugs/unfinished-files/size-limit-unmarked-file.md): size-limit: a file that `ulimit -f` cut short had no mark
+- [spec-6](bugs/unfinished-files/spec-6.md): spec-6: a file that was closed just before an unmount stayed unfinished

@@ -157,6 +157,23 @@ def test_listing_is_whole_while_another_host_removes_names(shots_cluster, export
     assert error.value.errno == NFS4ERR_NOENT
 
 
+def test_listing_does_not_move_a_renamed_working_directory_back(shots_cluster, export):
+    root = shots_cluster.mount("shots").path
+    for name in ("incoming", "done", *(f"incoming/{index}" for index in range(30))):
+        (root / name).mkdir()
+    session = export(root)()
+    handle = session.look_up_path("shots", "incoming")
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(30):
+            directory = os.open(root / f"incoming/{index}", os.O_PATH)
+            listing = executor.submit(session.list_directory, handle)
+            time.sleep(0.001 * (index % 10))
+            os.rename(root / f"incoming/{index}", root / f"done/{index}")
+            listing.result()
+            assert os.readlink(f"/proc/self/fd/{directory}") == str(root / f"done/{index}")
+            os.close(directory)
+
+
 def test_file_is_finished_after_a_commit_and_a_close(shots_cluster, export):
     root = shots_cluster.mount("shots").path
     root.chmod(0o777)

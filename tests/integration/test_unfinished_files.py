@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -147,6 +148,28 @@ os.close(descriptor); print(flush=True); input()""", mount.path, mode)
     wait_until(lambda: assets_cluster.run_json("volume", "show", "assets")["session_count"] == 0, "the mount has ended")
     causes = [entry["cause"] for entry in assets_cluster.run_json("volume", "unfinished", "assets")]
     assert causes == ["session-ended"] * (mode == "forced")
+
+
+@requires_root
+def test_stopped_mount_above_the_mount_point_blocks_at_most_one_thread(assets_cluster):
+    outer = assets_cluster.mount("assets")
+    assets_cluster.run("volume", "create", "shots")
+    inner_path, pid_path = outer.path / "inner", assets_cluster.root / "inner.pid"
+    inner_path.mkdir()
+    assets_cluster.run("mount", "shots", inner_path, "--pid-file", pid_path,
+                       "--state-directory", assets_cluster.root / "inner")
+    directory, outer_pid = os.open(inner_path, os.O_PATH), outer.get_pid()
+    os.kill(outer_pid, signal.SIGSTOP)
+    try:
+        for index in range(5):
+            os.close(os.open(str(index), os.O_CREAT | os.O_WRONLY, dir_fd=directory))
+            time.sleep(0.1)
+        wait_states = [path.read_text() for path in Path(f"/proc/{int(pid_path.read_text())}/task").glob("*/wchan")]
+        assert wait_states.count("request_wait_answer") == 1, wait_states
+    finally:
+        os.kill(outer_pid, signal.SIGCONT)
+        os.close(directory)
+        run("umount", "--lazy", inner_path)
 
 
 @requires_root

@@ -99,6 +99,11 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
         farm.restart_nodes(sorted(names, key=lambda name: name[::-1]), NEW_RELEASE)
         assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": OLD_FEATURE_VERSION,
                                                           "feature_version": NEW_FEATURE_VERSION}
+        # Both releases have applied the same entries to the replicas that each shard now compares.
+        message = f"the replicas are equal at feature version {NEW_FEATURE_VERSION}"
+        shard_count = len(cluster.run_json("status")["groups"]) - 1
+        wait_until(lambda: count_log_lines(cluster, message) >= shard_count, "every shard has compared its replicas")
+        assert count_log_lines(cluster, "rebuilding the replicas") == 0
         cluster.run("volume", "quota", "limited", "--user", os.getuid(), QUOTA_BYTES // 2)
         farm.restart_nodes(["gateway-0", "gateway-1", "site-0", "meta-0"], NEW_RELEASE)
     # The old hosts come back as new ones, with their state directories.
@@ -106,7 +111,6 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
         client.command_prefix = NEW_RELEASE
     farm.workload.verify()
     wait_until_consistent(cluster)
-    assert count_log_lines(cluster, "rebuilding the replicas") == 0
 
 
 def test_upgrade_needs_every_node_and_is_final(old_cluster, old_release):

@@ -112,12 +112,16 @@ def test_transaction_of_the_previous_release_commits_after_a_takeover(old_cluste
     assert (live.path / "chair/texture").read_bytes() == CONTENT
 
 
-def test_disk_cache_is_kept(old_cluster):
+@pytest.mark.parametrize("is_verified", [True, False])
+def test_disk_cache_is_kept_only_if_it_is_from_verified_maps(old_cluster, is_verified):
     host = old_cluster.mount_release("assets", "--no-prefetch")
     path = host.path / "current/assets/texture"
     assert path.read_bytes() == CONTENT
     cache_paths = wait_until(lambda: list(host.state_directory.glob("cache/*/data")), "the disk cache has the file")
     host.stop()
+    if not is_verified:
+        for state_path in host.state_directory.glob("verified-cache*"):
+            state_path.unlink()
     take_over(host)
-    assert all(cache_path.exists() for cache_path in cache_paths)
+    assert all(cache_path.exists() == is_verified for cache_path in cache_paths)
     assert path.read_bytes() == CONTENT

@@ -19,6 +19,7 @@ constexpr Duration kCloneTimeout = 1s;
 
 Task<std::shared_ptr<void>> SuperblockHolder::Hold(const KernelMount& mount) {
   if (IsBlockMount(mount.device_number)) co_return nullptr;
+  if (!is_cloned_ && walk_.use_count() > 1) co_return nullptr;
   std::shared_ptr<void> hold = hold_;
   const Future<Empty> is_cloned = is_cloned_.value_or(Future<Empty>());
   if (!std::exchange(is_cloned_, is_cloned)) clones_.Spawn(KeepClone(mount.device_number, is_cloned));
@@ -27,7 +28,7 @@ Task<std::shared_ptr<void>> SuperblockHolder::Hold(const KernelMount& mount) {
 }
 
 Task<> SuperblockHolder::KeepClone(dev_t device_number, Future<Empty> is_cloned) {
-  const auto clone = co_await CallOnWorker(runtime_, kCloneTimeout, [path = mount_point_, device_number] {
+  const auto clone = co_await CallOnWorker(runtime_, kCloneTimeout, [path = mount_point_, device_number, walk = walk_] {
     if (FindDeviceNumber(path) != device_number) return std::shared_ptr<FileDescriptor>();
     return std::make_shared<FileDescriptor>(
         static_cast<int>(syscall(SYS_open_tree, AT_FDCWD, path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));

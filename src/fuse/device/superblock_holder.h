@@ -28,6 +28,8 @@ class SuperblockHolder {
   const std::string mount_point_;
   const std::shared_ptr<void> hold_ = std::make_shared<Empty>();
   std::optional<Future<Empty>> is_cloned_;  // Set while KeepClone keeps or makes a clone.
+  // A worker has a copy until its walk to the mount point returns, which may be long after the timeout.
+  const std::shared_ptr<void> walk_ = std::make_shared<Empty>();
   TaskGroup clones_;
 };
 

@@ -173,14 +173,14 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
     co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
                                                nodes_.GetNode(lookup.directory));
   }
-  if (!found.ok() && nfs_listings_.FindEntry(caller.thread_id(), lookup)) {
-    found = co_await FindListedEntry(caller.thread_id(), lookup);
-  }
+  // With its own node, the kernel would move a directory back to such a name.
+  const bool is_former_name = !found.ok() && nfs_listings_.FindEntry(caller.thread_id(), lookup);
+  if (is_former_name) found = co_await FindListedEntry(caller.thread_id(), lookup);
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
   if (S_ISDIR(found->mode) &&
-      (co_await kernel_cache_.MayBeTargetOfCachedSource(caller.thread_id(), lookup, found->inode) ||
+      (is_former_name || co_await kernel_cache_.MayBeTargetOfCachedSource(caller.thread_id(), lookup, found->inode) ||
        co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, is_in_alias, lookup.name,
                                               found->inode))) {
     co_return ReplyEntry(request, moved_directories_.MakeAliasEntry(nodes_, lookup.directory, is_in_alias, *found));

@@ -44,7 +44,9 @@ Task<> ReplicaComparer::Run() {
   Duration retry_delay = kMinRetryDelay;
   for (uint64_t snapshot_count = shard_.group().GetSentSnapshotCount();; co_await runtime.Sleep(kPollInterval)) {
     const FeatureVersion version = context_.cluster.topology().feature_version;
-    if (std::exchange(known_version, version) != version && IsResultMissing()) due_time = runtime.Now();
+    // Before an upgrade, two releases may have applied the same entries.
+    const std::optional<FeatureVersion> previous = std::exchange(known_version, version);
+    if (previous != version && (previous || IsResultMissing())) due_time = runtime.Now();
     if (runtime.Now() < due_time && snapshot_count == shard_.group().GetSentSnapshotCount()) continue;
     snapshot_count = shard_.group().GetSentSnapshotCount();
     const Status status = co_await CompareReplicas();
