@@ -95,7 +95,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<Attributes>> FindListedEntry(pid_t thread_id, LookupQuery lookup);
   // Call it before the reply to a GETATTR of the NFS server.
   Task<Status> PrepareReplyToNfsServer(Attributes& attributes);
-  // Ends the buffering of writes until the unmount. Succeeds if the volume commits, and `lock_file` has its locks.
+  // Ends the buffering of writes until the unmount. Fails if `lock_file` has lost its locks.
   Task<Status> AnswerFailoverProbe(fuse_req_t request, InodeId lock_file, size_t capacity);
 
   // Names and attributes: live_file_system.cc.
