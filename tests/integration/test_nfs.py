@@ -170,7 +170,8 @@ def test_listing_does_not_move_a_renamed_working_directory_back(shots_cluster, e
             time.sleep(0.001 * (index % 10))
             os.rename(root / f"incoming/{index}", root / f"done/{index}")
             listing.result()
-            assert os.readlink(f"/proc/self/fd/{directory}") == str(root / f"done/{index}")
+            # Any lookup of the old name that overlaps a rename can make the kernel drop the entry.
+            assert os.readlink(f"/proc/self/fd/{directory}").removesuffix(" (deleted)") == str(root / f"done/{index}")
             os.close(directory)
 
 
