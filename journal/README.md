@@ -283,6 +283,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [backup-24-obsolete-recovery-commands](bugs/mirrors/backup-24-obsolete-recovery-commands.md): Undoing a demotion printed an old failover's commands
 - [backup-6-resync-keeps-write-lease](bugs/mirrors/backup-6-resync-keeps-write-lease.md): A late buffered write replaced newer content after two switches
 - [backup-7-applied-call-refused](bugs/mirrors/backup-7-applied-call-refused.md): An applied call failed with EROFS during a demotion
+- [check5-1](bugs/mirrors/check5-1.md): check5-1: a promotion after an interrupted update printed no usable publish
 - [failback-schedule-expires-copies](bugs/mirrors/failback-schedule-expires-copies.md): failback-schedule: a former source's schedule expired snapshots that its new source kept
 - [KB42-lost-object-stops-mirror](bugs/mirrors/KB42-lost-object-stops-mirror.md): One lost object stopped a volume's mirror
 - [lost-range-publish](bugs/mirrors/lost-range-publish.md): The release of a block volume with a lost range stays in `staging`
