@@ -13,6 +13,14 @@ constexpr size_t kMaxReadReleaseCount = 1024;
 
 ReleaseKey MakeKey(const Release& release) { return {release.channel, release.number}; }
 
+// A restored cluster gives a number to a second release, which has another creation time. `listed` may omit its
+// volumes.
+bool IsSameRelease(const Release& known, const Release& listed) {
+  return known.creation_time == listed.creation_time &&
+         (listed.volumes.empty() ||
+          std::ranges::equal(known.volumes, listed.volumes, {}, &ReleasedVolume::view, &ReleasedVolume::view));
+}
+
 }  // namespace
 
 PlanFollower::PlanFollower(NodeContext context, Duration report_interval, ReportFiller fill_report, WaitQueue& changed)
@@ -76,12 +84,10 @@ Task<> PlanFollower::SyncSite(SyncSiteRequest request, uint64_t refresh_count) {
   call_state_changed_.NotifyAll();
 }
 
-// A restored cluster gives a number to a second release, which has another creation time.
 const Release* PlanFollower::FindKnownRelease(const Release& listed) const {
   for (const Plan* plan : {&plan_, &excluded_releases_}) {
     const auto found = plan->find(MakeKey(listed));
-    if (found != plan->end() && found->second.release.creation_time == listed.creation_time)
-      return &found->second.release;
+    if (found != plan->end() && IsSameRelease(found->second.release, listed)) return &found->second.release;
   }
   return nullptr;
 }
@@ -90,7 +96,7 @@ Task<Status> PlanFollower::ReadNewReleases(const SitePlan& plan) {
   std::vector<const Release*> missing_releases;
   const auto is_read = [&](const Release* listed) {
     const auto found = new_releases_.find(MakeKey(*listed));
-    return found != new_releases_.end() && found->second.creation_time == listed->creation_time;
+    return found != new_releases_.end() && IsSameRelease(found->second, *listed);
   };
   const auto examine = [&](const Release& listed) {
     if (FindKnownRelease(listed) != nullptr || is_read(&listed)) return;

@@ -143,9 +143,8 @@ Task<Status> ReplicaComparer::CompareReplicas() {
       }
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await shard_.ProposeInTerm(term_, CompareReplicasCommand{id, /*are_equal=*/true}));
-    LogInfo("shard {}: the replicas are equal at feature version {}", group,
-            context_.cluster.topology().feature_version);
   }
+  LogInfo("shard {}: the replicas are equal at feature version {}", group, context_.cluster.topology().feature_version);
   ++context_.runtime.metrics().GetValue("shard_replica_comparisons_total");
   if (!has_defects) co_return {};
   co_return MakeError(ErrorCode::kCorrupt, "all of them lack the same records; run `rowan fsck`");
