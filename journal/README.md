@@ -240,6 +240,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [fence8-1-state-disk-delays-mappings](bugs/floors/fence8-1-state-disk-delays-mappings.md): A stalled state disk made mappings miss acknowledged writes
 - [floor-torn-first-write](bugs/floors/floor-torn-first-write.md): floor-torn-first-write: a torn first save could lower a host's floor
 - [kb19-release-floor-failed-disk](bugs/floors/kb19-release-floor-failed-disk.md): The release floor was lost with a failed state disk
+- [paused-floor-save](bugs/floors/paused-floor-save.md): paused-floor-save: a host that was paused during a floor's save gave EIO
 - [release-floor-after-restore](bugs/floors/release-floor-after-restore.md): A host accepted a restored cluster that had reused its release number
 - [release-frozen-restart](bugs/floors/release-frozen-restart.md): A killed server is not replaced while its state disk is frozen (open)
 - [slow-writes-after-takeover](bugs/floors/slow-writes-after-takeover.md): The first writes after a takeover were slow on a slow state disk

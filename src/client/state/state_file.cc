@@ -12,6 +12,8 @@ constexpr Duration kBestEffortTimeout = 2s;
 constexpr Duration kMaxErrorDuration = 2s;
 // A short timeout is meant for the network. A working disk may need longer for one flush.
 constexpr Duration kMinStallTimeout = 2s;
+// The process must run for this last part of a timeout. After a pause, a write's completion may not have been seen yet.
+constexpr Duration kStallConfirmationTime = 1s;
 constexpr Duration kRetryInterval = 250ms;
 // Opening a copy flushes its directory. It is still repeated, so that an idle volume has no descriptors, and a copy
 // that someone has removed is created again.
@@ -84,11 +86,19 @@ Task<Status> StateFile::WaitForSequence(uint64_t sequence, const uint64_t& copy_
   if (timeout != Duration::zero()) timeout = std::max(timeout, kMinStallTimeout);
   while (copy_sequence < sequence) {
     const Duration limit = write_error_.ok() ? timeout : kMaxErrorDuration;
+    const TimePoint now = runtime_.Now();
+    const TimePoint deadline = std::max(write_start_time_ + limit, overdue_time_ + kStallConfirmationTime);
     if (limit == Duration::zero()) {
       co_await write_ended_.Wait();
-    } else if (runtime_.Now() - write_start_time_ < limit) {
-      co_await WaitUntil(runtime_, write_ended_, write_start_time_ + limit);
+    } else if (now - write_start_time_ < limit - kStallConfirmationTime) {
+      co_await WaitUntil(runtime_, write_ended_, write_start_time_ + limit - kStallConfirmationTime);
+    } else if (overdue_time_ <= write_start_time_ ||
+               (now > deadline + kStallConfirmationTime && stall_time_ < overdue_time_)) {
+      overdue_time_ = now;  // Also if the process has missed the deadline, as in a pause.
+    } else if (now < deadline) {
+      co_await WaitUntil(runtime_, write_ended_, deadline);
     } else {
+      stall_time_ = now;
       co_return MakeError(ErrorCode::kIoError, "cannot save the floor in {:?} of the state directory: {}", path_,
                           write_error_.ok() ? "the disk is stalled" : write_error_.ToString());
     }

@@ -121,6 +121,8 @@ class StateFile {
   bool is_padded_ = false;
   Durability durability_ = Durability::kSynced;
   std::array<std::shared_ptr<File>, 2> files_;  // By copy index; null while closed.
+  TimePoint overdue_time_;                      // When a caller last found a write near its timeout.
+  TimePoint stall_time_;                        // When a caller last gave up.
   // The first attempt's start and the last attempt's error, of the copy that is being written.
   TimePoint write_start_time_;
   Status write_error_;

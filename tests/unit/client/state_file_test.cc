@@ -34,6 +34,27 @@ class StateFileTest : public testing::Test {
   std::optional<StateFile> file_;
 };
 
+TEST_F(StateFileTest, PauseDuringASaveIsNoStallOfTheDisk) {
+  ASSERT_TRUE(SaveOneCopy(1).ok());
+  for (const Duration delay : {0ms, 4500ms}) {
+    std::optional<Status> status;
+    TaskGroup save;
+    host_.SetDiskStalled(true);
+    save.Spawn(internal::StoreResult(file_->SaveOneCopy(delay, 5s), status));
+    simulator_.RunFor(delay);
+    host_.Pause(/*freezes_clock=*/false);
+    simulator_.RunFor(10s);
+    host_.Resume();
+    simulator_.RunFor(10ms);
+    host_.SetDiskStalled(false);
+    simulator_.RunFor(1s);
+    EXPECT_EQ(status, Status());
+  }
+
+  host_.SetDiskStalled(true);
+  EXPECT_EQ(SaveOneCopy(3).code, ErrorCode::kIoError);
+}
+
 TEST_F(StateFileTest, PaddedCopiesKeepTheLastTwoValues) {
   for (const uint64_t value : {1UL, 2UL, 300UL, 4UL, UINT64_MAX}) ASSERT_EQ(SaveOneCopy(value), Status());
   EXPECT_THAT(LoadAfterPowerLoss(), UnorderedElementsAre(4, UINT64_MAX));
