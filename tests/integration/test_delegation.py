@@ -6,6 +6,7 @@ import shlex
 import pytest
 
 from harness import CommandError, run_rowan, wait_until
+from mirror_support import import_file
 
 
 @pytest.fixture
@@ -190,3 +191,14 @@ def test_renewal_accepts_a_ca_file_with_other_line_endings(cluster):
     path = cluster.root / "farm/tls/ca.pem"
     path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().strip().replace(b"\n", b"\r\n"))
     assert cluster.run_json("access", "issue", "farm", cluster.root / "farm")["previous_serial"] == first_serial
+
+
+@pytest.mark.xfail(reason="spec-16: `--only` needs a grant only on the volumes that it names", raises=AssertionError)
+def test_publisher_cannot_publish_a_part_of_a_release_that_has_a_volume_without_a_grant(cluster):
+    cluster.run("release", "publish", "nightly", "assets", "secret")
+    import_file(cluster, "assets:chair", b"chair")
+    config = cluster.run_json("access", "issue", "pipeline", cluster.root / "pipeline")["config"]
+    add_grant(cluster, "--volume", "assets")
+    add_grant(cluster, "--channel", "nightly", "--publish", "--force")
+    result = run_rowan("release", "publish", "nightly", "--only", "assets:chair", config=config, check=False)
+    assert 'volume "secret"' in result.stderr, result

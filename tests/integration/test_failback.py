@@ -252,3 +252,20 @@ def test_mirror_grant_allows_rounds_and_nothing_else(clusters):
     commands = standby.run_json("volume", "promote", "assets")["recovery_commands"]
     assert "rowan access grant backup --volume 'asset*' --mirror" in commands
     assert any(command.startswith("rowan release publish assets") for command in commands)
+
+
+@pytest.mark.xfail(reason="admin-20: the background removal of truncated chunks counts as a change",
+                   raises=AssertionError, strict=False)  # The removal may end before the demotion.
+def test_planned_switch_after_a_truncation_reports_no_later_changes(clusters, fuse):
+    primary, standby = clusters
+    path = primary.mount("assets").path / "cache"
+    with path.open("wb", buffering=0) as file:
+        for index in range(300):
+            os.pwrite(file.fileno(), os.urandom(1024), index * 256 * 1024)
+    run_mirror(primary, standby)
+    os.truncate(path, 300_000)
+    primary.run("volume", "demote", "assets")
+    run_mirror(primary, standby)
+    standby.run("volume", "promote", "assets")
+    time.sleep(15)  # No command shows the progress of the removal.
+    assert "no later changes" in standby.run("mirror", "assets", "--to", primary.config, "--resync").stdout

@@ -210,3 +210,18 @@ def test_handle_of_a_file_that_a_backup_lacks_is_stale_in_the_restored_cluster(c
     assert new_handle != lost_handle
     with expect_errno(errno.ESTALE):
         use_handle(root, lost_handle, read_path)
+
+
+@pytest.mark.xfail(reason="export-12: a directory that was in use at its removal keeps another generation",
+                   raises=AssertionError)
+def test_revert_restores_the_handle_of_a_directory_that_was_in_use_at_its_removal(shots_cluster):
+    root = shots_cluster.mount("shots").path
+    (root / "shot").mkdir()
+    (root / "shot/scene").write_text("scene")
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    handle = get_handle(root / "shot")
+    with open(root / "shot/scene"):
+        shutil.rmtree(root / "shot")
+        shots_cluster.run("volume", "revert", "shots", "monday", "--yes")
+        os.listdir(root / "shot")
+    assert get_handle(root / "shot") == handle

@@ -402,3 +402,14 @@ def test_errors_name_their_cause(cluster, source):
         assert result.returncode == 1 and expected in result.stderr and result.stderr.count("\n") == 1, arguments
     assert not (cluster.root / "output").exists()
     cluster.run("release", "publish", "nightly", "assets")
+
+
+@pytest.mark.xfail(reason="admin-14: the summary of --keep-going ignores the aborted transaction",
+                   raises=AssertionError)
+def test_aborted_import_does_not_report_that_other_entries_were_copied(cluster, source):
+    cluster.run("volume", "set", "assets", "--transactions", "required")
+    (source / "texture").write_text("texture")
+    (source / ".transaction-5").touch()  # The name is reserved.
+    message = cluster.run("import", source, "assets", "--keep-going", check=False).stderr
+    cluster.run("export", "assets", cluster.root / "copy")
+    assert (cluster.root / "copy/texture").exists() or "the others were copied" not in message

@@ -44,6 +44,14 @@ def wait_until(predicate: Callable[[], T], description: str = "the condition hol
     return result
 
 
+def is_true_within(predicate: Callable[[], object], timeout: float) -> bool:
+    """As `wait_until`, but returns False after `timeout` seconds, so that a caller can assert either result."""
+    try:
+        return bool(wait_until(predicate, timeout=timeout))
+    except TimeoutError:
+        return False
+
+
 def stop_process(pid: int, signal_number: int = signal.SIGKILL, grace_period: float = 10) -> None:
     """Sends the signal, and SIGKILL after `grace_period` seconds. Returns once every thread has exited."""
     try:
