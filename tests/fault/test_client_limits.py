@@ -8,6 +8,7 @@ import re
 import resource
 import signal
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -225,6 +226,38 @@ def test_mount_survives_many_writes_under_an_address_space_limit(create_cluster)
     log_text = log_path.read_text(errors="replace")
     log_path.write_text("")
     assert mount.get_pid() == pid, log_text
+
+
+LARGE_WRITES_SCRIPT = """import concurrent.futures, os, sys
+files = [os.open(f"{sys.argv[1]}/{index}", os.O_WRONLY | os.O_CREAT) for index in range(900)]
+print(flush=True); input()
+data = bytes(2 << 20)
+list(concurrent.futures.ThreadPoolExecutor(len(files)).map(lambda file: os.write(file, data), files))"""
+
+
+@pytest.mark.xfail(reason="spec-4: a mount aborts if it cannot map a request's slot", raises=AssertionError,
+                   strict=False)
+def test_mount_survives_large_writes_at_the_minimum_address_space_limit(files_cluster):
+    if re.search(rb"__[at]san_init", ROWAN_BINARY.read_bytes()):
+        pytest.skip("a sanitizer needs more address space than the limit")
+    without_capability = ["setpriv", "--bounding-set=-sys_resource"] if os.geteuid() == 0 else []
+    files_cluster.command_prefix = [*without_capability, "prlimit", f"--as={3 << 30}", "--core=0"]
+    mount = files_cluster.mount("files")
+    pid = mount.get_pid()
+    with subprocess.Popen([sys.executable, "-c", LARGE_WRITES_SCRIPT, mount.path], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0) as writer:
+        try:
+            writer.stdout.readline()
+            files_cluster.pause_node("gateway-0")
+            writer.stdin.write(b"\n")
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: find_pid_file_owner(mount.pid_file) != pid, "the server has ended", 10)
+            has_survived = find_pid_file_owner(mount.pid_file) == pid
+        finally:
+            # Ends writes that hang, and deletes the log, whose crash would fail the teardown.
+            files_cluster.remove_clients()
+            writer.kill()
+    assert has_survived
 
 
 def test_mount_raises_its_soft_limits(files_cluster):

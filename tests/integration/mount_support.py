@@ -44,6 +44,31 @@ def start_python(script, *arguments):
     return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
 
 
+READERS_SCRIPT = """import concurrent.futures, os, sys
+def read_mebibyte(path, offset):
+    assert len(os.pread(os.open(path, os.O_RDONLY), 1 << 20, int(offset))) == 1 << 20
+list(concurrent.futures.ThreadPoolExecutor(len(sys.argv)).map(read_mebibyte, sys.argv[1::2], sys.argv[2::2]))"""
+
+
+@contextlib.contextmanager
+def start_readers(paths_and_offsets):
+    """Yields a process that reads 1 MiB at each (path, offset) concurrently.
+
+    It is killed but not awaited, because a read that the mount has not answered delays its exit.
+    """
+    process = start_python(READERS_SCRIPT, *(value for pair in paths_and_offsets for value in pair))
+    try:
+        yield process
+    finally:
+        process.kill()
+
+
+def succeeds_within(process, timeout):
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        return process.wait(timeout) == 0
+    return False
+
+
 @contextlib.contextmanager
 def expect_errno(number):
     with pytest.raises(OSError) as raised:

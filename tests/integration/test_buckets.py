@@ -1,10 +1,14 @@
 """A real S3 server as a storage class, behind a proxy that injects faults."""
 
+import contextlib
 import itertools
+import os
 import random
 import ssl
 import subprocess
 import threading
+import time
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +16,7 @@ from harness import wait_until
 from harness.node_metrics import fetch_metrics
 from harness.s3_proxy import Response, S3Proxy, create_error
 from harness.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, S3Server, write_credentials
+from mount_support import start_readers, succeeds_within
 
 MIB = 1 << 20
 SEGMENT_SIZE = 256 << 10
@@ -323,3 +328,133 @@ def test_url_without_tls_needs_an_option(create_cluster, tmp_path):
                  "--credentials", tmp_path / "missing"]
     assert "pass --allow-http" in cluster.run(*arguments, check=False).stderr
     assert str(tmp_path / "missing") in cluster.run(*arguments, "--allow-http", check=False).stderr
+
+
+@contextlib.contextmanager
+def stall_requests(proxy, is_stalled):
+    """Answers no request for an object for which `is_stalled` is true. Yields an event that the first one sets."""
+    has_stalled, has_ended = threading.Event(), threading.Event()
+
+    def stall_request(request):
+        if not (request.is_for_object and is_stalled(request)):
+            return request.forward()
+        has_stalled.set()
+        has_ended.wait()
+
+    proxy.fault = stall_request
+    try:
+        yield has_stalled
+    finally:
+        proxy.fault = None
+        has_ended.set()
+
+
+def import_plate(cluster, volume, size):
+    path = cluster.root / "plate"
+    path.write_bytes(os.urandom(size))
+    cluster.run("volume", "create", volume)
+    cluster.run("import", path, f"{volume}:/plate")
+
+
+def start_archiving(cluster, volume, bucket_url):
+    """The bucket becomes a class with the volume's name."""
+    cluster.run("storage-class", "add", volume, "--s3", bucket_url,
+                "--credentials", write_credentials(cluster.root / "credentials"))
+    cluster.run("volume", "set", volume, "--cold-class", volume, "--cold-after", 0)
+
+
+def archive_plate(cluster, volume, size, bucket_url):
+    import_plate(cluster, volume, size)
+    start_archiving(cluster, volume, bucket_url)
+    wait_until(lambda: cluster.try_json("volume", "show", volume).get("class_bytes", {"default": 1})["default"] == 0,
+               f"{volume} is in its bucket", MOVE_TIMEOUT)
+
+
+def empty_caches(cluster):
+    cluster.run("gc", check=False)
+    cluster.stop()
+    cluster.start()
+
+
+@pytest.mark.xfail(reason="tier-6: a put holds the watermark of its shard's compaction", raises=AssertionError,
+                   strict=False)
+def test_stalled_put_does_not_fill_the_stores(create_cluster, fuse, server, proxy):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "store.capacity=200M",
+                             "--set", "meta.shards_per_cell=1")
+    file_size, block = 120 * MIB, os.urandom(MIB // 16)
+    import_plate(cluster, "shots", file_size)
+    import_plate(cluster, "show", MIB)
+    path = cluster.mount("shots", "--io-timeout", 20).path / "plate"
+    generator, errors = random.Random(1), []
+    with stall_requests(proxy, lambda request: len(request.body) >= MIB) as has_stalled:
+        start_archiving(cluster, "show", f"{proxy.url}/{server.create_bucket()}")
+        wait_until(has_stalled.is_set, "the put has begun", MOVE_TIMEOUT)
+        try:
+            with open(path, "r+b", 0) as file:
+                for _ in range(2 * file_size // len(block)):
+                    os.pwrite(file.fileno(), block, generator.randrange(0, file_size, len(block)))
+        except OSError as error:
+            errors.append(error.strerror)
+    assert errors == []
+
+
+@pytest.mark.xfail(reason="tier-8: all classes share a store's pending segments", raises=AssertionError, strict=False)
+def test_hung_bucket_does_not_delay_a_read_from_another(create_cluster, fuse, server, proxy):
+    """Only one store stays up, so that reads of 128 MiB take all pending segments."""
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    mebibyte_count, host_count = 200, 4
+    archive_plate(cluster, "show", mebibyte_count * MIB, f"{proxy.url}/{server.create_bucket()}")
+    archive_plate(cluster, "library", MIB, f"http://127.0.0.1:{server.port}/{server.create_bucket()}")
+    empty_caches(cluster)
+    hung_paths = [cluster.mount("show", "--io-timeout", 30).path / "plate" for _ in range(host_count)]
+    healthy_path = cluster.mount("library", "--io-timeout", 30).path / "plate"
+    cluster.kill_nodes("store-1", "store-2")
+    with stall_requests(proxy, lambda request: request.method == "GET") as has_stalled:
+        with start_readers([(hung_paths[index % host_count], index * MIB) for index in range(mebibyte_count)]):
+            wait_until(has_stalled.is_set, "a read has reached the bucket")
+            time.sleep(5)
+            with start_readers([(healthy_path, 0)]) as reader:
+                assert succeeds_within(reader, 10)
+
+
+def find_store_by_port(cluster, port):
+    """Returns the store that has a TCP socket with the local `port`, or None."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    targets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+    for name in cluster.list_nodes("store"):
+        for link in Path(f"/proc/{cluster.get_pid(name)}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if os.readlink(link) in targets:
+                    return name
+    return None
+
+
+@pytest.mark.xfail(reason="tier-9: no other store is asked until five attempts of the first have timed out",
+                   raises=AssertionError, strict=False)
+def test_read_avoids_a_store_whose_link_to_the_bucket_is_silent(create_cluster, fuse, server, proxy):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    archive_plate(cluster, "show", MIB, f"{proxy.url}/{server.create_bucket()}")
+    empty_caches(cluster)
+    path = cluster.mount("show", "--io-timeout", 30).path / "plate"
+    stores = []
+
+    def is_from_first_store(request):
+        store = find_store_by_port(cluster, request.client_port)
+        stores.append(store)
+        return store == stores[0]
+
+    with stall_requests(proxy, is_from_first_store) as has_stalled, start_readers([(path, 0)]) as reader:
+        wait_until(has_stalled.is_set, "the read has reached the bucket")
+        assert succeeds_within(reader, 10)
+
+
+@pytest.mark.xfail(reason="tier-10: all channels share a site's staging window", raises=AssertionError, strict=False)
+def test_hung_bucket_does_not_delay_the_publish_of_another_channel(create_cluster, server, proxy):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    archive_plate(cluster, "show", 150 * MIB, f"{proxy.url}/{server.create_bucket()}")
+    import_plate(cluster, "assets", 100 * MIB)
+    empty_caches(cluster)
+    with stall_requests(proxy, lambda request: request.method == "GET") as has_stalled:
+        cluster.spawn("release", "publish", "show")
+        wait_until(has_stalled.is_set, "the site reads from the bucket")
+        assert succeeds_within(cluster.spawn("release", "publish", "assets"), 15)

@@ -509,6 +509,29 @@ def test_host_with_an_expired_session_goes_on_only_if_nobody_has_changed_its_fil
         assert (remote / "kept-shm").read_bytes() == b"s" * PAGE
 
 
+@pytest.mark.xfail(reason="host-2: a write-back fails while the reader has the file open", raises=AssertionError,
+                   strict=False)
+def test_host_with_an_expired_session_keeps_its_stores_beside_a_reader(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    local, remote = (cluster.mount("shots", "--gateway", f"gateway-{index}", "--no-failover").path / NAME
+                     for index in range(2))
+    local.write_bytes(b"o" * PAGE)
+    errors = []
+    try:
+        with map_file(local) as (_, mapping), contextlib.ExitStack() as stack:
+            mapping[:] = b"s" * PAGE
+            with pause_nodes(cluster, ["gateway-0"]):
+                wait_until(lambda: is_path_mappable(remote), "the session has expired", 120)
+                stack.enter_context(open(remote, "rb"))
+            mapping.flush()
+    except TimeoutError:
+        raise
+    except OSError as error:
+        errors.append(error.strerror)
+    assert (errors, remote.read_bytes()[:1]) == ([], b"s")
+
+
 @RESTARTS
 def test_restart_just_after_a_locked_file_was_reopened_keeps_its_cache_lock(cluster, fuse, restart):
     cluster.run("volume", "create", "shots")

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import ROWAN_BINARY, wait_until
 from mirror_support import export_file, get_error, recover_volumes, run_mirror
 from monitoring_support import fetch_metrics
 from mount_support import MIB
@@ -111,6 +111,23 @@ def test_refusals_name_their_cause_and_publish_nothing(channel):
         assert message in get_error(cluster, "release", "publish", *arguments.split())
     assert channel.list_releases() == [1]
     assert publish_only(channel, "assets:wood", "assets:steel/tile") == 2
+
+
+@pytest.mark.xfail(reason="branch-2: an import's mark follows neither copies nor hard links", raises=AssertionError)
+@pytest.mark.parametrize("command", [[ROWAN_BINARY, "tree", "copy"], ["cp", "-al"]], ids=["copy", "hard-link"])
+def test_copy_of_a_failed_import_is_refused(channel, tmp_path, command):
+    cluster, source = channel.cluster, channel.source
+    (tmp_path / "tile").write_text("first of two")
+    cluster.run("import", tmp_path, "assets:incoming")
+    (tmp_path / "large").write_bytes(os.urandom(8 * MIB))
+    cluster.run("volume", "resize", "assets", 4 * MIB)
+    cluster.run("import", tmp_path, "assets:incoming", check=False)
+    wait_until(lambda: [(entry["path"], entry["cause"]) for entry in cluster.run_json("volume", "unfinished", "assets")]
+               == [("/incoming", "session-ended")], "the import is listed as failed")
+    cluster.run("volume", "resize", "assets", 100 * MIB)
+    subprocess.run([*command, source / "incoming", source / "chair"], check=True, timeout=120)
+    result = cluster.run("release", "publish", "assets", "--only", "assets:chair", check=False)
+    assert result.returncode != 0, result.stdout
 
 
 def test_partial_release_builds_on_the_release_that_is_current_when_it_activates(channel):

@@ -174,6 +174,15 @@ def test_copy_reads_nothing_that_a_mount_point_hides(asset_paths):
         assert result.returncode == 1 and os.listdir(remote.parent) == ["asset"], source
 
 
+@requires_root
+@pytest.mark.xfail(reason="check4-6: for a source in a second mount, every mount point counts", raises=AssertionError)
+def test_copy_from_a_second_mount_ignores_an_unrelated_mount_point(asset_paths):
+    local, remote = asset_paths
+    scratch = local.with_name("scratch")
+    scratch.mkdir()
+    assert run_in_container(f"mount -t tmpfs none {scratch}", f"rowan tree copy {remote} {local}.copy").stderr == ""
+
+
 def test_volume_path_does_not_leave_its_snapshot(shots_cluster, asset_paths):
     local, remote = asset_paths
     local.with_name("latest").symlink_to(local)
@@ -229,6 +238,17 @@ def test_ancestor_shows_a_view_only_without_a_mount_point_between(asset_paths):
     (view / "added").write_text("added")
     commit_transaction(view)
     assert read_tree(remote / "shot") == {"model": "old", "added": "added"}
+
+
+@requires_root
+@pytest.mark.xfail(reason="spec-1: a lookup of a view in its directory's parent checks no mount points",
+                   raises=AssertionError)
+def test_container_cannot_write_to_the_view_of_its_read_only_directory(asset_paths):
+    local, remote = asset_paths
+    view = local.parent / begin_transaction(local).name
+    run_in_container(f"mount --bind -o ro {local} {local}", f"printf container >{view}/model")
+    commit_transaction(view)
+    assert read_tree(remote) == {"model": "old"}
 
 
 @requires_root
@@ -293,6 +313,20 @@ def test_job_does_not_commit_after_its_symlink_is_retargeted(asset_paths, tmp_pa
         status, error_text = finish_script(job)
     assert status == 1 and "symlink" in error_text
     assert read_tree(remote) == read_tree(remote.with_name("next")) == {"model": "old"}
+
+
+@pytest.mark.xfail(reason="retargeted-symlink: the mount sees no lookup of a symlink on another file system",
+                   raises=AssertionError)
+def test_job_changes_no_live_file_through_a_retargeted_local_symlink(asset_paths, tmp_path):
+    local, remote = asset_paths
+    link = tmp_path / "latest"
+    link.symlink_to(local)
+    successor = create_asset(local.with_name("next"))
+    with start_script(link, "true", f"printf new >{link}/model") as job:
+        link.unlink()
+        link.symlink_to(successor)
+        finish_script(job)
+    assert read_tree(remote.with_name("next")) == {"model": "old"}
 
 
 def test_nested_jobs_may_have_the_same_transaction_number(shots_cluster):

@@ -50,6 +50,27 @@ def test_file_that_was_opened_through_a_fenced_gateway_keeps_its_snapshot(create
         assert file.read() == content
 
 
+@pytest.mark.xfail(reason="spec-7: a long fence of every gateway ends the session with its pins",
+                   raises=AssertionError, strict=False)
+def test_open_file_keeps_its_snapshot_through_a_fence_beyond_the_session_timeout(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    mount = cluster.mount("shots").path
+    (mount / "scene").write_text("content")
+    cluster.run("snapshot", "create", "shots", "monday")
+    with open(mount / ".snapshots/monday/scene", "rb") as file:
+        cluster.run("gateway", "fence", "gateway-0")
+        try:
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: cluster.run_json("volume", "show", "shots")["session_count"] == 0, "it expires", 40)
+            cluster.run("snapshot", "delete", "shots", "monday", "--purge", "--yes")
+            time.sleep(3)
+        finally:
+            cluster.run("gateway", "unfence", "gateway-0")
+        reader = subprocess.run(["cat"], stdin=file, capture_output=True, timeout=120)
+    assert (reader.stdout, reader.stderr) == (b"content", b"")
+
+
 def test_slow_walk_through_current_outlasts_its_release(state_disk, channel, request):
     cluster, root = channel.cluster, channel.cluster.root / "assets"
     channel.publish("one")

@@ -1,8 +1,14 @@
 """Classes of stores through the commands: `volume set --cold-class`, `volume recall`, and what shows each class."""
 
+import contextlib
 import os
+import time
+
+import pytest
 
 from harness import wait_until
+from mount_support import start_readers, succeeds_within
+from page_cache_support import pause_nodes
 
 MIB = 1 << 20
 
@@ -63,3 +69,61 @@ def test_show_is_archived_read_and_recalled(create_cluster, fuse):
     restart_gateway(cluster)
     fresh_root = cluster.mount("sequel").path
     assert {name: (fresh_root / name).read_bytes() for name in contents} == contents
+
+
+def create_show_with_cold_stores(create_cluster, file_count, file_size, *store_options):
+    """Returns the cluster, and the mount of a volume whose files, named by index, have begun to move to class hdd."""
+    cluster = create_cluster("--stores", 3, "--sites", 0, "--gateways", 1)
+    cluster.run("node", "add", "store", "hdd-0", "hdd-1", "hdd-2", "--set", "store.class=hdd", *store_options)
+    cluster.run("volume", "create", "show")
+    mount = cluster.mount("show")
+    for index in range(file_count):
+        (mount.path / str(index)).write_bytes(os.urandom(file_size))
+    cluster.run("volume", "set", "show", "--cold-class", "hdd", "--cold-after", "0")
+    return cluster, mount
+
+
+def wait_for_problem(cluster, text):
+    wait_until(lambda: text in cluster.run("status", check=False).stdout, f"the status says {text!r}", 300)
+
+
+@pytest.mark.xfail(reason="tier-7: reads from silent cold stores hold the mount's download window",
+                   raises=AssertionError, strict=False)
+def test_silent_cold_stores_do_not_delay_a_read_of_the_default_class(create_cluster, fuse):
+    file_count = 200
+    cluster, writer = create_show_with_cold_stores(create_cluster, file_count, MIB)
+    wait_until(lambda: get_class_bytes(cluster, "show")["default"] == 0, "all data is cold", 300)
+    cluster.run("volume", "set", "show", "--cold-after", "30d")
+    (writer.path / "hot").write_bytes(os.urandom(MIB))
+    writer.stop()
+    cluster.run("gc", check=False)
+    restart_gateway(cluster)
+    root = cluster.mount("show", "--io-timeout", 25).path
+    with pause_nodes(cluster, cluster.list_nodes("hdd")):
+        wait_for_problem(cluster, "cannot be read from class hdd")
+        with start_readers([(root / str(index), 0) for index in range(file_count)]):
+            time.sleep(3)
+            with start_readers([(root / "hot", 0)]) as reader:
+                assert succeeds_within(reader, 10)
+
+
+@pytest.mark.xfail(reason="tier-17: the archiver repacks sparse objects only after it has tried all waiting ones",
+                   raises=AssertionError, strict=False)
+def test_deletions_free_space_in_a_full_class(create_cluster, fuse):
+    cluster, mount = create_show_with_cold_stores(create_cluster, 1640, MIB // 4, "--set", "store.capacity=100M")
+    wait_for_problem(cluster, "cannot move to class hdd")
+    for index in range(0, 240, 3):
+        (mount.path / str(index)).unlink()
+
+    def measure_utilization():
+        """Each of the three stores has a copy of the class's data."""
+        cluster.run("gc", check=False)
+        nodes = cluster.try_json("status")["nodes"]
+        used_bytes = max(node["used_bytes"] for node in nodes if node.get("class") == "hdd")
+        return get_class_bytes(cluster, "show")["hdd"] / used_bytes
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: measure_utilization() < 0.85, "the deletions are counted", 15)
+        # The archiver retries at least every 15 s.
+        wait_until(lambda: measure_utilization() > 0.85, "the class is repacked", 25)
+    assert measure_utilization() > 0.85

@@ -180,6 +180,41 @@ def test_old_host_sees_a_transaction_at_its_commit_and_cannot_bypass_it(old_clus
         (old_mount / "wood/tile").write_text("bypass")
 
 
+@pytest.mark.xfail(reason="check3-5: a partial release of 0.5 does not record its transactions", raises=AssertionError)
+def test_partial_release_ignores_a_transaction_that_was_released_before_the_upgrade(old_cluster):
+    cluster = old_cluster
+
+    def commit_files(text, *names):
+        mount = cluster.mount("assets")
+        cluster.run("transaction", "run", mount.path, "--", "sh", "-c",
+                    f"cd {mount.path} && echo {text} | tee {' '.join(names)}")
+        mount.stop()
+
+    commit_files("first", "chair", "table")
+    cluster.run("release", "publish", "assets")
+    commit_files("second", "chair", "table")
+    cluster.run("release", "publish", "assets", "--only", "assets:chair", "assets:table")
+    list(iterate_upgrade_phases(cluster))
+    commit_files("third", "chair")
+    commit_files("third", "table")
+    result = cluster.run("release", "publish", "assets", "--only", "assets:chair", check=False)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(reason="check3-6: the upgrade trusts a volume that requires transactions", raises=AssertionError)
+def test_plain_change_from_before_the_upgrade_is_refused(old_cluster, monkeypatch):
+    monkeypatch.delenv("ROWAN_ALLOW_UNCOMMITTED")
+    cluster = old_cluster
+    mount = cluster.mount("assets")
+    cluster.run("release", "publish", "assets")
+    (mount.path / "tile").write_text("first of two")
+    mount.stop()
+    cluster.run("volume", "set", "assets", "--transactions", "required")
+    list(iterate_upgrade_phases(cluster))
+    result = cluster.run("release", "publish", "assets", check=False)
+    assert "--allow-uncommitted" in result.stderr, result.stdout
+
+
 def test_old_programs_work_on_a_cluster_that_this_build_has_created(create_cluster, old_release, tmp_path):
     cluster = create_cluster(*SMALL_CLUSTER)
     cluster.run("volume", "create", "assets")

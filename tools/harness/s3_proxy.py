@@ -27,6 +27,7 @@ class Request:
     path: str
     body: bytes
     forward: Callable[[], Response]
+    client_port: int
 
     @property
     def is_for_object(self) -> bool:
@@ -117,7 +118,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
     def handle_request(self) -> None:
         body = self.receive_body()
         time.sleep(self.server.round_trip_seconds)
-        request, fault = Request(self.command, self.path, body, lambda: self.forward_request(body)), self.server.fault
+        request = Request(self.command, self.path, body, lambda: self.forward_request(body), self.client_address[1])
+        fault = self.server.fault
         response = fault(request) if fault else request.forward()
         if response is None:
             self.close_connection = True

@@ -11,3 +11,5 @@ Refusing the reader's lock lost: after a host has died, nobody could map its fil
 Cost: a changed rule of the state machine.
 
 Test: `ExpiredWriterOutlastsAReaderAndChangesNothingUnderIt`.
+
+That remainder is open: `msync` gives EIO, and the stores are lost. Its expected failure is `test_host_with_an_expired_session_keeps_its_stores_beside_a_reader`.

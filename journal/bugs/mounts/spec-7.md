@@ -13,3 +13,6 @@ with all its pins.
 Cost: a changed rule of the state machine.
 
 Test: `test_file_that_was_opened_through_a_fenced_gateway_keeps_its_snapshot`.
+
+The long fence has an expected failure: `test_open_file_keeps_its_snapshot_through_a_fence_beyond_the_session_timeout`. The open without a pin has no test, because the
+purge would have to win a race against the pin.

@@ -15,3 +15,4 @@ command reads them all again before the commit.
 
 **Still possible.** The mount sees no lookup of a symlink on another file system. Writes by such a path reach the live volume, and only
 the commit is refused.
+The expected failure is `test_job_changes_no_live_file_through_a_retargeted_local_symlink`.

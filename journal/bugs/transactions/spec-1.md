@@ -13,3 +13,6 @@ authority](../../path-authority.md).
 
 **Test.** `test_command_does_what_the_equivalent_program_does_or_nothing[run]`, which fails on 0.5;
 `test_submount_is_found_after_a_chroot`.
+
+**Still possible.** Through a writable parent, a container can write to the view of a transaction that was begun outside it. The expected
+failure is `test_container_cannot_write_to_the_view_of_its_read_only_directory`.

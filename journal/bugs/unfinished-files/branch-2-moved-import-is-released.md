@@ -9,3 +9,4 @@
 - **What failed:** The first fix knew only the top inode, and a later import to the same path still ended the mark (check3-2, check3-3). Now a rename out of the tree
   adds a root, which costs one scan of the import marks for each rename between directories, and no import ends a mark whose directory is elsewhere.
   `PartOfAnImportThatIsMovedAwayStaysUnfinished` tests both.
+- **Still open:** `--only` releases a copy or hard link of a failed import. The expected failure is `test_copy_of_a_failed_import_is_refused`.
