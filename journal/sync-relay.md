@@ -24,4 +24,6 @@ So the loop device is backed by a file of a second FUSE connection (`BackingConn
 - *A thread answers, not the event loop,* because the last unmount writes the page, and the loop's thread may be the one that unmounts.
 - *The supervisor keeps the connection and the unanswered request.* A loop device cannot change a writable backing file. With a clone of the FUSE device
   for each server, a takeover would fail a waiting `syncfs`, and a crash would end a waiting `sync`.
+- *A failed flush is also recorded in the superblock,* because from Linux 6.6 on the device's error reaches only one caller
+  ([check5-3](bugs/mounts/check5-3.md)).
 - *The device is checked by a label* before it is written, because its number may belong to another loop device after an unmount.

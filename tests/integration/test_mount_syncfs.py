@@ -45,9 +45,9 @@ def read_mount_column(path, column):
 
 
 @contextlib.contextmanager
-def write_in_outage(cluster, mount):
+def write_in_outage(cluster, mount, directory=None):
     """Yields a descriptor whose write of b"buffered" has returned while the only gateway is paused."""
-    descriptor = os.open(mount.path / "frame", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+    descriptor = os.open((directory or mount.path) / "frame", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
     cluster.pause_node("gateway-0")
     try:
         os.write(descriptor, b"buffered")
@@ -101,6 +101,33 @@ def test_syncfs_fails_if_it_cannot_save_buffered_writes(cluster):
         if restart:
             restart()
     os.close(root)
+
+
+@pytest.mark.old_kernel
+@pytest.mark.parametrize("has_all_volumes", [False, True], ids=["one_volume", "all_volumes"])
+def test_concurrent_syncfs_calls_all_fail_if_buffered_writes_are_lost(cluster, has_all_volumes):
+    """From Linux 6.6 to 6.17, an error of the loop device reaches only one of the calls that wait for it."""
+    def count_successes(descriptor):
+        return sum(ctypes.CDLL(None).syncfs(descriptor) == 0 for _ in range(10))
+
+    mount = cluster.mount("--all" if has_all_volumes else "shots", "--write-back", "--io-timeout", 2)
+    directory = mount.path / "shots" if has_all_volumes else mount.path
+    # The kernel reads the ACL of another user's directory.
+    os.chown(directory, 1234, 1234)
+    root_status = mount.path.stat()
+    with contextlib.ExitStack() as stack:
+        descriptors = [os.open(directory, os.O_RDONLY) for _ in range(4)]
+        for descriptor in descriptors:
+            stack.callback(os.close, descriptor)
+        with concurrent.futures.ThreadPoolExecutor(4) as executor, write_in_outage(cluster, mount, directory):
+            assert list(executor.map(count_successes, descriptors)) == [0] * 4
+            assert run("stat", "--cached=always", "--format=%f %u", mount.path, capture_output=True,
+                       text=True).stdout == f"{root_status.st_mode:x} {root_status.st_uid}\n"
+        (directory / "frame").write_bytes(b"saved")
+        count_successes(descriptors[0])  # Reports the errors of other calls, as on any file system.
+        assert count_successes(descriptors[0]) == 10
+    assert not (mount.path / ".rowan-sync-error").exists()
+    assert "may not report" not in (mount.state_directory / "log").read_text()
 
 
 @pytest.mark.old_kernel

@@ -19,29 +19,33 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 KERNEL_PACKAGE = os.environ.get("ROWAN_KERNEL_PACKAGE", "linux-image-amd64")
 # By file name, the -k keywords whose tests get a guest of their own, so that all guests take about equally long.
 SEPARATE_KEYWORDS = {"test_mount_takeover.py": ["replaced", "killed"],
-                     "test_mount_syncfs.py": ["waiting", "ends_and_frees", "survive"]}
+                     "test_mount_syncfs.py": ["waiting", "ends_and_frees", "survive", "concurrent"]}
+# From Linux 6.6 on, the errors of a block device do not reach the superblock of its mount.
+NEWER_KERNEL_PACKAGE = "linux-image-6.12-amd64"
 
 
 def list_guests():
-    """Returns the path and the -k expression of each guest. Together they select every marked test."""
+    """Returns the kernel, the path and the -k expression of each guest. Together they select every marked test."""
     guests = []
     for path in sorted(SOURCE_DIRECTORY.glob("tests/*/test_*.py")):
         if "mark.old_kernel" in path.read_text():
             keywords = SEPARATE_KEYWORDS.get(path.name, [])
-            guests.append(pytest.param(path, " and ".join(f"not {keyword}" for keyword in keywords), id=path.stem))
-            guests += [pytest.param(path, keyword, id=f"{path.stem}-{keyword}") for keyword in keywords]
-    return guests
+            remainder = " and ".join(f"not {keyword}" for keyword in keywords)
+            guests.append(pytest.param(KERNEL_PACKAGE, path, remainder, id=path.stem))
+            guests += [pytest.param(KERNEL_PACKAGE, path, keyword, id=f"{path.stem}-{keyword}") for keyword in keywords]
+    syncfs_path = Path(__file__).with_name("test_mount_syncfs.py")
+    return [*guests, pytest.param(NEWER_KERNEL_PACKAGE, syncfs_path, "concurrent", id="test_mount_syncfs-6.12")]
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest is an x86-64 machine")
 @pytest.mark.timeout(3600)  # The only timeout in the host's time: an emulated guest's clock counts instructions.
 @pytest.mark.long_running
-@pytest.mark.parametrize("path, keyword_expression", list_guests())
-def test_marked_tests_pass_in_a_guest(tmp_path, path, keyword_expression):
+@pytest.mark.parametrize("kernel_package, path, keyword_expression", list_guests())
+def test_marked_tests_pass_in_a_guest(tmp_path, kernel_package, path, keyword_expression):
     command = [sys.executable, "-m", "pytest", "-v", "-p", "no:cacheprovider", "-m", "old_kernel", "--color=no",
                "-k", keyword_expression, path]
     environment = {"ROWAN_BINARY": ROWAN_BINARY, "ROWAN_IS_GUEST": 1}
-    exit_status = run_in_guest(KERNEL_PACKAGE, command, SOURCE_DIRECTORY, environment, tmp_path / "console")
+    exit_status = run_in_guest(kernel_package, command, SOURCE_DIRECTORY, environment, tmp_path / "console")
     print(console := (tmp_path / "console").read_text(errors="replace"))
     assert exit_status == 0 and not re.search(r"\d+ skipped", console)
 

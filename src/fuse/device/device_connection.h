@@ -5,6 +5,7 @@
 #include "fuse/device/device_threads.h"
 #include "fuse/device/fuse_connection.h"
 #include "fuse/device/superblock_holder.h"
+#include "fuse/device/sync_error_file.h"
 #include "fuse/supervisor/supervisor_link.h"
 
 namespace rowan {
@@ -24,6 +25,10 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Task<> InvalidateEntry(uint64_t directory, std::string name);
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
+  // Makes the next `syncfs` through each open file description fail. The mount must have a BackingConnection.
+  Task<Status> RecordSyncError() {
+    return sync_error_file_.RecordError(runtime_, options().mount_point, supervisor_.mount().device_number);
+  }
 
   PosixRuntime& runtime() const override { return runtime_; }
   CallerInspector& inspector() override { return inspector_; }
@@ -59,6 +64,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   void StartReceiving();
   void RepeatRequest(RequestSlot& request);
   bool IsStillPending(const RequestSlot& inherited_request) const;
+  bool IsForSyncErrorFile(const RequestSlot& request) const;
   bool TryAnswerConcurrently(RequestSlot& request) override;
   void HandleRequest(RequestSlot& request) override;
   void HandleDisconnection(int error_number) override;
@@ -79,6 +85,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Future<Status> ended_;
   bool is_handing_over_ = false;
   SuperblockHolder superblock_holder_{runtime_, options().mount_point};
+  SyncErrorFile sync_error_file_;
   std::unique_ptr<RequestSlots> slots_;
   std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
   size_t refresh_count_ = 0;                // Of the threads of this process that may be sending requests.

@@ -53,9 +53,13 @@ bool DeviceConnection::WriteError(uint64_t id, int error_number) const {
   return write(supervisor_.mount().device.get(), &reply, sizeof(reply)) > 0;
 }
 
+bool DeviceConnection::IsForSyncErrorFile(const RequestSlot& request) const {
+  return sync_error_file_.OwnsRequest(request.header) && supervisor_.mount().backing_connection.device.is_valid();
+}
+
 bool DeviceConnection::TryAnswerConcurrently(RequestSlot& request) {
   const fuse_in_header& header = request.header;
-  if (header.opcode != FUSE_LOOKUP) return false;
+  if (header.opcode != FUSE_LOOKUP || IsForSyncErrorFile(request)) return false;
   const auto entry =
       file_system().TryLookUpConcurrently(header.nodeid, request.arguments, static_cast<pid_t>(header.pid));
   if (!entry) return false;
@@ -69,6 +73,10 @@ bool DeviceConnection::TryAnswerConcurrently(RequestSlot& request) {
 
 void DeviceConnection::HandleRequest(RequestSlot& request) {
   ++request_count_;
+  if (IsForSyncErrorFile(request)) {
+    SyncErrorFile::AnswerRequest(supervisor_.mount().device.get(), request);
+    return slots_->Free(request);
+  }
   const fuse_in_header header = request.header;  // A reply frees the slot.
   if (header.opcode == FUSE_INTERRUPT) {
     const auto found = requests().find(reinterpret_cast<const fuse_interrupt_in*>(request.arguments)->unique);

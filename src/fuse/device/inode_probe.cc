@@ -4,37 +4,18 @@
 #include <fcntl.h>
 #include <glob.h>
 #include <linux/mount.h>
-#include <sched.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
-#include <tuple>
 
+#include "fuse/device/node_handle.h"
 #include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
-
-// The layout of the kernel's fuse_encode_fh.
-struct NodeHandle {
-  uint32_t byte_count = sizeof(words);
-  int32_t type = 0x81;
-  std::array<uint32_t, 3> words{};  // The node's upper and lower half, and its generation.
-};
-
-long OpenByHandle(const std::string& mount_point, dev_t device_number, uint64_t node, uint32_t generation) {
-  if (FindDeviceNumber(mount_point) != device_number || unshare(CLONE_FS) != 0 || chdir(mount_point.c_str()) != 0) {
-    return -1;
-  }
-  NodeHandle handle{.words = {static_cast<uint32_t>(node >> 32), static_cast<uint32_t>(node), generation}};
-  const long descriptor = syscall(SYS_open_by_handle_at, AT_FDCWD, &handle, O_PATH);
-  std::ignore = chdir("/");  // The thread's exit would release the mount only after the join.
-  return descriptor;
-}
 
 // Reads the kernel's copy, without a request. Empty unless the file is the probe's inode.
 std::optional<InodeStatus> ReadNodeStatus(int directory, const char* path, const InodeProbe& probe) {
@@ -72,7 +53,8 @@ std::optional<InodeStatus> InodeProbe::ReadStatus(const std::string& link) const
 }
 
 std::optional<InodeStatus> InodeProbe::Refresh(std::string link) const {
-  int descriptor = link.empty() ? static_cast<int>(OpenByHandle(mount_point, device_number, node, generation)) : -1;
+  int descriptor =
+      link.empty() ? static_cast<int>(OpenByHandle(mount_point, device_number, node, generation, O_PATH)) : -1;
   if (link.empty() && descriptor < 0 && errno != ESTALE) link = FindLink("[0-9]*");
   if (!link.empty()) descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, link.c_str(), O_PATH));
   if (descriptor < 0) return std::nullopt;

@@ -43,6 +43,16 @@ bool ReceivesSyncRequests(const KernelMount& mount, const KernelFeatures& featur
          status.st_ino == kInitialUserNamespaceInode;
 }
 
+// For a SyncRelay, whose own error may reach only one of the calls that wait for it.
+Task<Status> FlushForSync(VolumeTable& volumes, DeviceConnection& connection) {
+  const Status status = co_await volumes.FlushOpenFiles();
+  if (status.ok()) co_return status;
+  if (const Status record_status = co_await connection.RecordSyncError(); !record_status.ok()) {
+    LogWarning("some concurrent calls of syncfs may not report a failed flush: {}", record_status);
+  }
+  co_return status;
+}
+
 // For a mount without a SyncRelay, which controls the gate itself.
 void SetBufferingGate(BufferingGate& gate, bool receives_sync_requests, const MountOptions& options) {
   gate.is_open = receives_sync_requests;
@@ -149,7 +159,7 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
     status = co_await connection.Serve(file_system, [&] {
       StartServing(volumes, connection);
       if (const KernelMount& mount = supervisor.mount(); mount.backing_connection.device.is_valid()) {
-        relay.emplace(runtime, mount, gate, [&] { return volumes.FlushOpenFiles(); });
+        relay.emplace(runtime, mount, gate, [&] { return FlushForSync(volumes, connection); });
       } else {
         SetBufferingGate(gate, ReceivesSyncRequests(mount, connection.kernel_features()), options);
       }
