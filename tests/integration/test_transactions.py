@@ -180,8 +180,6 @@ def test_commit_is_refused_only_while_a_file_is_open_for_writing(asset_paths):
         assert (asset_paths[1] / "100").read_text() == f"{index}\n"
 
 
-@pytest.mark.xfail(reason="record-5: the servers do not know of an open without a write", raises=AssertionError,
-                   strict=True)
 @pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write-back"])
 def test_file_that_another_host_has_opened_for_writing_refuses_the_commit_but_is_no_change(shots_cluster, options):
     local, remote = (shots_cluster.mount("shots", *options).path / "asset" for _ in range(2))
@@ -198,6 +196,17 @@ def test_file_that_another_host_has_opened_for_writing_refuses_the_commit_but_is
     wait_for_causes(shots_cluster, {}, "shots")
     assert shots_cluster.run("volume", "changes", "shots", "--since", cursor).stdout.count("/asset/model") == 1
     shots_cluster.run("release", "publish", "shots")
+
+
+def test_process_that_is_killed_before_its_first_write_does_not_refuse_the_commit(asset_paths):
+    local, remote = asset_paths
+    view = begin_transaction(local)
+    (view / "added").write_text("added")
+    assert subprocess.run(["bash", "-c", "exec 3<>model; kill -9 $$"], cwd=view).returncode == -signal.SIGKILL
+    with open(view / "model", "a") as file:
+        file.write("!")
+    commit_transaction(view)
+    assert read_tree(remote) == {"model": OLD_TREE["model"] + "!", "added": "added"}
 
 
 def test_file_of_a_killed_writer_is_not_committed(asset_paths):

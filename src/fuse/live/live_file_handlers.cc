@@ -60,6 +60,10 @@ class LiveFileSystem::PendingHandle {
 
   uint64_t id() const { return handle_; }
   OpenFile& file() const { return *file_; }
+  void RecordWritableCreation(pid_t thread_id) {
+    file_->RecordCreation(thread_id);
+    is_marked_by_creation_ = true;
+  }
 
   // Replies to CREATE if `has_entry`, and otherwise to OPEN.
   Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
@@ -71,6 +75,10 @@ class LiveFileSystem::PendingHandle {
     if (IsWritable(flags)) co_await owner_.HoldSuperblock(handle_);
     ROWAN_CO_ASSIGN_OR_RETURN(const bool is_cached, co_await owner_.mappable_files_.PrepareOpen(
                                                         *file_, handle_, IsWritable(flags), attributes, has_entry));
+    // The cache lock of a mappable file refuses a commit too.
+    if (IsWritable(flags) && GetBranchTag(inode_) && !is_cached && !is_marked_by_creation_) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await MarkFileOfTransaction());
+    }
     auto usage = InodeWatcher::Usage::FromOpenFlags(flags);
     usage.is_readable &= !is_cached;
     attributes = co_await owner_.watcher_.PrepareOpen(attributes, usage);
@@ -87,10 +95,20 @@ class LiveFileSystem::PendingHandle {
   }
 
  private:
+  // Any host can commit the transaction, and must not while this file may be about to be written.
+  Task<Status> MarkFileOfTransaction() {
+    if (owner_.client_.feature_version() < kFeatureVersion6) co_return Status{};
+    co_await file_->BeginChange(/*thread_id=*/0);
+    // An empty allocation marks the file, and is no change. kBusy comes from another host's cache lock.
+    const Status status = (co_await owner_.client_.Mutate(AllocateRange{inode_})).status();
+    co_return status.code == ErrorCode::kBusy ? Status() : status;
+  }
+
   LiveFileSystem& owner_;
   InodeId inode_;
   uint64_t handle_;
   OpenFile* file_ = nullptr;
+  bool is_marked_by_creation_ = false;
 };
 
 Task<> LiveFileSystem::HoldSuperblock(uint64_t handle) {
@@ -181,7 +199,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
         InodeWatcher::Usage::FromOpenFlags(file.flags).is_readable, MutateInode(request, creation));
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
-      if (creation.is_open_for_writing) handle.file().RecordCreation(fuse_req_ctx(request)->pid);
+      if (creation.is_open_for_writing) handle.RecordWritableCreation(fuse_req_ctx(request)->pid);
       privileges_.RecordCreation(*created);
       mappable_files_.RecordName(created->inode, name);
       co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);

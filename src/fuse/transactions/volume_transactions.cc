@@ -433,7 +433,7 @@ Task<Status> VolumeTransactions::Commit(TransactionInfo transaction, uint32_t us
         "have seen its changes",
         view->state.covered_path);
   }
-  // The servers know only the files that have been changed.
+  // Before feature version 6, the servers know only the files that have been changed.
   if (!is_repeated && !co_await WaitForCloses(transaction)) {
     const Result<TransactionInfo> current = co_await FindTransaction(client_, transaction.id);
     if (!current.ok() || current->state == TransactionState::kOpen) {

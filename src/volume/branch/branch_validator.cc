@@ -44,7 +44,10 @@ std::optional<size_t> BranchValidator::Check(const RecordKey& key) {
   if (key.kind == RecordKind::kEntry) CheckEntry(key);
   if (key.kind != RecordKind::kInode) return work_count_;
   const InodeChange change(volume_.map, branch_, key.inode);
-  if (!change.IsChanged()) return work_count_;
+  if (!change.IsChanged()) {
+    if (feature_version_ >= kFeatureVersion6) CheckUnchangedFile(change.own.value);
+    return work_count_;
+  }
   if (change.own->IsDirectory()) {
     CheckDirectory(change);
   } else if (!CheckFile(change)) {
@@ -183,6 +186,15 @@ void BranchValidator::CheckLiveLinks(const Inode& live) {
   };
   check_parent(live.parent);
   for (const LinkName& link : live.earlier_links) check_parent(link.parent);
+}
+
+// A mark without a row is inherited from the live file. That of an ended session has cut nothing short.
+void BranchValidator::CheckUnchangedFile(const Inode& file) {
+  const auto is_open = [&](SessionId writer) {
+    return LoadSession(volume_, writer).exists() &&
+           volume_.store().Get(volume_.MakeKey(VolumeTable::kUnfinishedFiles, file.id(), writer));
+  };
+  if (IsLinked(&file) && std::ranges::any_of(file.writers, is_open)) Report(CommitProblemKind::kOpenForWriting, file);
 }
 
 void BranchValidator::CheckMarks(const InodeChange& change) {

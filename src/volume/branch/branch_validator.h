@@ -31,6 +31,7 @@ class BranchValidator {
   // For a file that may have a name anywhere: checks every directory below the root that has changed since the base.
   void CheckChangedDirectories(const Inode& file);
   void CheckLiveLinks(const Inode& live);
+  void CheckUnchangedFile(const Inode& file);
   void CheckMarks(const InodeChange& change);
   void CheckOwnerQuota(const InodeChange& change);
   // Checks that the tagged `directory` will be below the branch's root after the merge, and that no access to it has

@@ -109,6 +109,12 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
   const ByteRange& range = operation.range;
   ROWAN_RETURN_IF_ERROR(operation.extends_size ? ValidateTargetRange(context.volume, file->value, range)
                                                : ValidateRange(range));
+  // A mount sends this for a writable open in a transaction. The mark refuses a commit, but the file is not changed.
+  if (context.feature_version >= kFeatureVersion6 && GetBranchTag(operation.inode) && range.length == 0) {
+    MarkUnfinished(context, file->value);
+    context.volume.SaveInode(*file);
+    return MakeResult(*file);
+  }
   if (!operation.punches_hole) ROWAN_RETURN_IF_ERROR(CheckAllocation(context, file->value, range));
   Attributes& attributes = file->value.attributes;
   const uint64_t size = std::max(attributes.size, operation.extends_size ? range.offset + range.length : 0);

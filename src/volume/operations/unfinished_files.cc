@@ -183,6 +183,14 @@ bool MayEndByItself(LiveVolume& volume, const UnfinishedFile& mark) {
           !volume.header.quotas.directories.IsComplete());
 }
 
+// Such a file can have the mark of a writable open, from an AllocateRange of length 0.
+bool IsUnchangedInBranch(const OperationContext& context, const Inode& file) {
+  const auto& branches = context.volume.header.map.branches.branches;
+  const auto branch = branches.find(GetBranchTag(file.id()));
+  return context.feature_version >= kFeatureVersion6 && branch != branches.end() &&
+         file.attributes.content_version <= branch->second.base;
+}
+
 void StopImport(LiveVolume& volume, Cached<Session>& session) {
   session->is_writer = false;
   volume.map.cache().Write(session);
@@ -500,7 +508,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CloseFile&
   const bool had_mark = FinishFile(context, file->value);
   const bool lacks_writes = failure == UnfinishedCause::kWriteBackFailed && file->value.attributes.link_count > 0;
   if (failure && (had_mark || lacks_writes)) AddReportedMark(context, file->value, *failure);
-  if (had_mark) RecordClose(context, file->value);
+  if (had_mark && !IsUnchangedInBranch(context, file->value)) RecordClose(context, file->value);
   const bool has_lease = file->value.attributes.write_lease_holder == context.session;
   if (has_lease) EndWriteLease(context.volume, file->value);
   // An anonymous file has no marks. It becomes an ordinary unlinked file, which CreateLink refuses.
