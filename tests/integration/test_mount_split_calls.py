@@ -210,6 +210,33 @@ def test_io_uring_reads_are_not_torn(shots_cluster):
 
 
 @requires_root
+@pytest.mark.old_kernel
+@pytest.mark.xfail(reason="uring-eof: Linux 6.1 and 6.12 request the rest of a read that is short at the end of a file",
+                   raises=AssertionError, strict=False)
+def test_io_uring_read_past_the_end_is_not_torn_by_a_longer_overwrite(shots_cluster):
+    mounts = [shots_cluster.mount("shots").path for _ in range(2)]
+    (mounts[1] / "file").write_bytes(b"")
+    has_written = threading.Event()
+
+    def write_versions():
+        try:
+            with open(mounts[1] / "file", "r+b", 0) as file:
+                for value in range(1, WRITE_COUNT):
+                    os.pwrite(file.fileno(), bytes([value]) * 100 * value, 0)
+        finally:
+            has_written.set()
+
+    def read_versions():
+        memory, read_buffers = memoryview(mmap.mmap(-1, 32768)), create_uring_read()
+        with open(mounts[0] / "file", "rb", 0) as file:
+            while not has_written.is_set():
+                length = read_buffers(file.fileno(), [memory])
+                assert length == -errno.EINTR or (length >= 0 and len(set(memory[:length])) <= 1)
+
+    run_concurrently(write_versions, read_versions)
+
+
+@requires_root
 def test_asynchronous_reads_are_not_torn_by_a_large_commit(shots_cluster):
     """The merge of such a commit takes several entries, and the first gives the file its new version."""
     writer = shots_cluster.mount("shots", "--write-back").path / "chair"
