@@ -199,14 +199,18 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [s3-plain-http](bugs/access/s3-plain-http.md): s3-plain-http: a bucket URL without TLS was accepted silently
 - [spec-11](bugs/access/spec-11.md): spec-11: a path grant showed files that were deleted before it
 - [spec-12](bugs/access/spec-12.md): spec-12: the status page showed private names to every local user
+- [spec-15](bugs/access/spec-15.md): spec-15: a revoked certificate is reported as an outage (open)
+- [spec-16](bugs/access/spec-16.md): spec-16: a publisher can publish a part of a release that has a volume without a grant (open)
 
 ## Bugs: directories
 
 - [admin-11-revert-charges-removed-link](bugs/directories/admin-11-revert-charges-removed-link.md): admin-11: a revert charged a file to a directory that no longer had it
+- [check4-6](bugs/directories/check4-6.md): check4-6: an unrelated mount point refuses a `tree copy` from a second mount (open)
 - [client4-9-two-renamed-names](bugs/directories/client4-9-two-renamed-names.md): A caller in another PID namespace got ESTALE for two renamed siblings
 - [client9-2-directory-moved-onto-cached-name](bugs/directories/client9-2-directory-moved-onto-cached-name.md): client9-2: a directory that was moved onto a cached name gave ESTALE
 - [copy-hides-snapshots](bugs/directories/copy-hides-snapshots.md): `tree copy` could create `.snapshots`
 - [export-10](bugs/directories/export-10.md): export-10: through NFS, a directory that another host was changing was listed as empty
+- [export-12](bugs/directories/export-12.md): export-12: a revert does not restore the handle of a directory that was in use at its removal (open)
 - [export-13](bugs/directories/export-13.md): export-13: an imported empty file had no `close` event
 - [export-14](bugs/directories/export-14.md): export-14: `tree copy` took a relative source from another directory
 - [export-17](bugs/directories/export-17.md): export-17: an audit record of a transaction had a directory's former name
@@ -215,6 +219,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [export-6](bugs/directories/export-6.md): export-6: the change feed reported the removal of a file that existed
 - [history-6-moved-directory-estale](bugs/directories/history-6-moved-directory-estale.md): Paths below a moved directory gave ESTALE beside other renames
 - [KB15-two-hosts-win-one-rename](bugs/directories/KB15-two-hosts-win-one-rename.md): Two hosts won one rename, for callers in another PID namespace
+- [limit-6](bugs/directories/limit-6.md): limit-6: a very deep tree takes the meta servers' memory and stalls its shard (open)
 - [lock3-2-hidden-caller-estale](bugs/directories/lock3-2-hidden-caller-estale.md): A caller in another PID namespace got ESTALE for a path with two renamed components
 - [lock3-4-returned-directory-estale](bugs/directories/lock3-4-returned-directory-estale.md): A directory that another host had moved there and back could not be renamed
 - [lock3-5-moved-directories-beside-renames](bugs/directories/lock3-5-moved-directories-beside-renames.md): Nested moved directories give ESTALE, and gave EIO, beside unrelated renames
@@ -270,6 +275,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 ## Bugs: mirrors
 
 - [admin-1](bugs/mirrors/admin-1.md): admin-1: a mirror of the previous release with a grant was not refused after the upgrade
+- [admin-20](bugs/mirrors/admin-20.md): admin-20: a planned switch after a truncation reports later changes (open)
 - [admin-4](bugs/mirrors/admin-4.md): admin-4: a promoted mirror hid hard-linked files from a path grant
 - [admin-5](bugs/mirrors/admin-5.md): admin-5: a promoted mirror charged a removed name's directory
 - [admin-6](bugs/mirrors/admin-6.md): admin-6: a mirror never got the directory quotas that were set before its cluster's confirmation
@@ -323,6 +329,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: mounts
 
+- [check5-3](bugs/mounts/check5-3.md): check5-3: concurrent `syncfs` calls succeeded although a buffered write was lost
 - [client13-2](bugs/mounts/client13-2.md): client13-2: one crash ended a mount whose named site or gateway had gone
 - [client13-3](bugs/mounts/client13-3.md): client13-3: after an unmount, Samba served the directory beneath the mount point
 - [client2-2-signals](bugs/mounts/client2-2-signals.md): A stop ended a read, and some fatal signals ended no write
@@ -373,6 +380,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [removed-file-opens-by-handle](bugs/mounts/removed-file-opens-by-handle.md): A handle opened a file that had been removed
 - [review-10-thread-limit](bugs/mounts/review-10-thread-limit.md): review-10: a node aborts if it cannot start a thread
 - [ring-keeps-lock](bugs/mounts/ring-keeps-lock.md): ring-keeps-lock: a killed mount's successor never starts (fixed)
+- [spec-4](bugs/mounts/spec-4.md): spec-4: a mount crashes or hangs at the documented minimum `ulimit -v` (open)
 - [spec-7](bugs/mounts/spec-7.md): spec-7: a snapshot was purged under a file that had been opened through a fenced gateway
 - [stress-13-address-space](bugs/mounts/stress-13-address-space.md): stress-13: a mount crashes under `ulimit -v`, and its crash handler loops
 - [stress-4-many-open-files](bugs/mounts/stress-4-many-open-files.md): stress-4: above 16,384 open files, each call waits for seconds
@@ -417,6 +425,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [KB33-sqlite-wal-deadlock](bugs/page-cache/KB33-sqlite-wal-deadlock.md): SQLite in WAL mode deadlocked between two hosts
 - [KB35-append-beside-faults](bugs/page-cache/KB35-append-beside-faults.md): A write hung beside page faults after another host's truncation
 - [late-watched-reads](bugs/page-cache/late-watched-reads.md): late-watched-reads: mappings and splices on a slow host missed an acknowledged change (fixed)
+- [limit-4](bugs/page-cache/limit-4.md): limit-4: a mount with many open files keeps stale mappings (open)
 - [mapped-mtime](bugs/page-cache/mapped-mtime.md): mapped-mtime: saving a store replaced a later modification time
 - [mount-1-read-into-mapping](bugs/page-cache/mount-1-read-into-mapping.md): A read into a shared mapping left zero pages
 - [mount-10-append-flag-at-stale-size](bugs/page-cache/mount-10-append-flag-at-stale-size.md): RWF_APPEND wrote at a stale size
@@ -458,14 +467,18 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [slow-growth-search](bugs/page-cache/slow-growth-search.md): slow-growth-search: the growth of a spliced file searches all processes (open)
 - [stress-12-many-stale-mappings](bugs/page-cache/stress-12-many-stale-mappings.md): Thousands of mappings were stale for seconds
 - [truncation-zeros](bugs/page-cache/truncation-zeros.md): truncation-zeros: `sendfile` copied zeros from a file that this host truncates and rewrites
+- [uring-eof](bugs/page-cache/uring-eof.md): uring-eof: an io_uring read past the end of a file is torn by a longer overwrite
 
 ## Bugs: releases
 
+- [admin-17](bugs/releases/admin-17.md): admin-17: the only site that has a release may be stopped while another is still staging it (open)
 - [admin-2-partial-release-after-promotion](bugs/releases/admin-2-partial-release-after-promotion.md): admin-2: a partial release split a transaction after a promotion
 - [branch-3-partial-release-splits-directory-change](bugs/releases/branch-3-partial-release-splits-directory-change.md): branch-3: a partial release had half of a transaction that changed a directory
 - [branch-5-partial-release-splits-hard-links](bugs/releases/branch-5-partial-release-splits-hard-links.md): branch-5: a partial release had half of a transaction with hard links
 - [branch-8-partial-release-counts-directory-twice](bugs/releases/branch-8-partial-release-counts-directory-twice.md): branch-8: a partial release after a revert blocked its channel
 - [branch-9-diff-omits-acl-after-partial-release](bugs/releases/branch-9-diff-omits-acl-after-partial-release.md): branch-9: a diff omitted a directory's ACL after a partial release
+- [check3-5](bugs/releases/check3-5.md): check3-5: `--only` refuses a path because of a transaction that 0.5 has already released (open)
+- [check3-6](bugs/releases/check3-6.md): check3-6: the upgrade forgets the plain changes of a volume that requires transactions (open)
 - [client13-1](bugs/releases/client13-1.md): client13-1: an opened release gave EIO on a site that had it
 - [client7-7-orphan-loses-its-pin](bugs/releases/client7-7-orphan-loses-its-pin.md): A process lost its pin if its parent exited during its first lookup
 - [core3-1-site-discards-whole-map](bugs/releases/core3-1-site-discards-whole-map.md): core3-1: a site discards its whole map for a damaged shard's
@@ -517,6 +530,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [spec-3](bugs/releases/spec-3.md): spec-3: a pinned job read the file beneath a mount in its release
 - [stress-5-site-report-scans](bugs/releases/stress-5-site-report-scans.md): stress-5: a site with many released volumes stalls
 - [stress-6-release-mount-descriptors](bugs/releases/stress-6-release-mount-descriptors.md): A release mount ran out of descriptors
+- [tier-10](bugs/releases/tier-10.md): tier-10: a hung bucket delays the publish of another channel (open)
 
 ## Bugs: restore
 
@@ -541,6 +555,9 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: servers
 
+- [admin-12](bugs/servers/admin-12.md): admin-12: the only running gateway can be drained and removed (open)
+- [admin-18](bugs/servers/admin-18.md): admin-18: maintenance can leave only a fenced gateway (open)
+- [admin-19](bugs/servers/admin-19.md): admin-19: maintenance counts a full store toward a write quorum (open)
 - [checkpoints-stop-after-full-disk](bugs/servers/checkpoints-stop-after-full-disk.md): A meta server never wrote a checkpoint again
 - [core3-3-damaged-replica-leads](bugs/servers/core3-3-damaged-replica-leads.md): core3-3: a replica that lacks records leads until the upgrade is confirmed
 - [core7-1-waiting-changes-take-repair-slots](bugs/servers/core7-1-waiting-changes-take-repair-slots.md): core7-1: changes that cannot finish took all repair slots
@@ -598,18 +615,29 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [review-5-unreadable-page](bugs/servers/review-5-unreadable-page.md): review-5: an unreadable sector is never repaired
 - [review-6-stalled-log](bugs/servers/review-6-stalled-log.md): review-6: a stalled state disk hangs a mount at its next log line
 - [review-7-failed-flush](bugs/servers/review-7-failed-flush.md): review-7: a store stays down after its flushes work again
+- [shard-2](bugs/servers/shard-2.md): shard-2: a meta server never catches up from a leader whose MANIFEST is damaged (open)
+- [shard-3](bugs/servers/shard-3.md): shard-3: `status --check` succeeds before a wiped store is a witness again (open)
+- [shard-4](bugs/servers/shard-4.md): shard-4: the move of one volume fails a write to another on a mount without failover (open)
 - [snapshot-many-open-files](bugs/servers/snapshot-many-open-files.md): snapshot-many-open-files: a snapshot times out beside 2 million open files (open)
 - [spec-5](bugs/servers/spec-5.md): spec-5: a gateway that had not saved its topology served a deleted volume
+- [spec-8](bugs/servers/spec-8.md): spec-8: a node hangs if the reader of its log stalls (open)
 - [stop-1-silent-meta-server](bugs/servers/stop-1-silent-meta-server.md): A meta server went silent, without a line in its log
 - [store-3-fsck-during-move](bugs/servers/store-3-fsck-during-move.md): `fsck` missed lost objects during a move
 - [stress-10-deep-key](bugs/servers/stress-10-deep-key.md): stress-10: a deeply dotted key crashes a command
 - [stress-2-false-holes](bugs/servers/stress-2-false-holes.md): stress-2: `SEEK_DATA` reports false holes
+- [tier-7](bugs/servers/tier-7.md): tier-7: silent cold stores delay reads of the default class (open)
+- [tier-8](bugs/servers/tier-8.md): tier-8: a hung bucket fails the reads from other buckets (open)
+- [tier-9](bugs/servers/tier-9.md): tier-9: one store's silent link to a bucket delays reads by 51 s (open)
 - [unreadable-table-not-logged-as-corrupt](bugs/servers/unreadable-table-not-logged-as-corrupt.md): A running meta server did not log that its store was corrupt
 
 ## Bugs: space
 
+- [admin-10](bugs/space/admin-10.md): admin-10: with a clone, the runbook for damaged data never ends (open)
 - [admin-13](bugs/space/admin-13.md): admin-13: `1M` was read as one minute
+- [admin-8](bugs/space/admin-8.md): admin-8: a class cannot be ended while it has data of a clone's purged source (open)
+- [admin-9](bugs/space/admin-9.md): admin-9: the space that a purged source keeps for its clones is in no listing (open)
 - [branch-10-clone-of-purged-source](bugs/space/branch-10-clone-of-purged-source.md): branch-10: a clone got the content of an older clone
+- [branch-12](bugs/space/branch-12.md): branch-12: the purge of a demoted volume that has a clone frees nothing (open)
 - [clone-inode-count](bugs/space/clone-inode-count.md): clone-inode-count: a clone counted files that were removed just before it was made
 - [core13-3-commit-fills-meta-disks](bugs/space/core13-3-commit-fills-meta-disks.md): core13-3, core13-6: a commit or a revert filled the meta disks for good
 - [core13-5-no-deletion-on-full-disks](bugs/space/core13-5-no-deletion-on-full-disks.md): core13-5: on nearly full meta disks, nothing could be deleted where transactions are required
@@ -661,6 +689,9 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [stress-1-compaction-deletes-snapshot-payload](bugs/space/stress-1-compaction-deletes-snapshot-payload.md): stress-1: compaction deletes payload that snapshots need
 - [tier-12](bugs/space/tier-12.md): tier-12: `fsck` listed intact files, and omitted damaged ones, for one bad byte in a bucket
 - [tier-14](bugs/space/tier-14.md): tier-14: the recall of a clone omitted what only its snapshots share with the source
+- [tier-17](bugs/space/tier-17.md): tier-17: deletions in a full cold class free no space for a long time (open)
+- [tier-19](bugs/space/tier-19.md): tier-19: a class can be ended although a deleted volume names it (open)
+- [tier-6](bugs/space/tier-6.md): tier-6: a stalled put to a bucket gives ENOSPC in another volume (open)
 - [xattr-1-removal-on-full-meta-disks](bugs/space/xattr-1-removal-on-full-meta-disks.md): xattr-1: `removexattr` got ENOSPC on nearly full meta disks
 
 ## Bugs: tests
@@ -688,9 +719,10 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [export-7](bugs/transactions/export-7.md): export-7: a transaction wrote through a read-only bind mount
 - [export-9](bugs/transactions/export-9.md): export-9: an open transaction outlasted a lockout
 - [import-view-name](bugs/transactions/import-view-name.md): `import` creates the name of a view in the live volume
+- [limit-10](bugs/transactions/limit-10.md): limit-10: commands fail and report an outage during a large commit (open)
 - [limit-7-commit-log-of-deep-tree](bugs/transactions/limit-7-commit-log-of-deep-tree.md): limit-7: a commit of 2,000 deep directories wrote 493 MiB
 - [record-3](bugs/transactions/record-3.md): record-3: a view gave ESTALE beside an unrelated rename
-- [record-5](bugs/transactions/record-5.md): record-5: a commit ignores a file that another host has opened but not written
+- [record-5](bugs/transactions/record-5.md): record-5: a commit ignored a file that another host had opened but not written
 - [retargeted-symlink](bugs/transactions/retargeted-symlink.md): retargeted-symlink: `transaction run` wrote to the live volume through a retargeted symlink
 - [spec-1](bugs/transactions/spec-1.md): spec-1: a transaction overwrote files below a read-only mount
 - [spec-13](bugs/transactions/spec-13.md): spec-13: root without `CAP_SYS_ADMIN` lost its permissions under `transaction run`
@@ -701,6 +733,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 - [access-1-directory-restricted-last](bugs/transfer/access-1-directory-restricted-last.md): A copy restricted a directory only after it had filled it
 - [access-13-world-writable-parent](bugs/transfer/access-13-world-writable-parent.md): `export` created directories with mode 0777
+- [admin-14](bugs/transfer/admin-14.md): admin-14: an aborted import says that the other entries were copied (open)
 - [backup-1-export-copies-temporary-file](bugs/transfer/backup-1-export-copies-temporary-file.md): `export` put another file's bytes under a real name
 - [backup-10-obsolete-hard-link](bugs/transfer/backup-10-obsolete-hard-link.md): A repeated copy kept a hard link that the source had split
 - [backup-14-overlapping-imports](bugs/transfer/backup-14-overlapping-imports.md): One import ended the mark of another

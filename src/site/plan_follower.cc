@@ -136,8 +136,9 @@ void PlanFollower::ApplyPlan(SitePlan plan) {
   for (PlannedRelease& planned : plan.releases) add_release(std::move(planned), /*is_excluded=*/false);
   for (Release& release : plan.excluded_releases) add_release({std::move(release)}, /*is_excluded=*/true);
   // Only those that have left either list remain in it.
-  for (const auto& [key, left] : std::exchange(plan_, std::move(next_plan)))
+  for (const auto& [key, left] : std::exchange(plan_, std::move(next_plan))) {
     RemoveViews(left.release, /*is_excluded=*/false);
+  }
   for (const auto& [key, left] : std::exchange(excluded_releases_, std::move(next_excluded_releases))) {
     RemoveViews(left.release, /*is_excluded=*/true);
   }

@@ -132,8 +132,9 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
     // The rest of a job that has lost its pin must not continue on another release.
     if (HasJobTag(thread_id, job_tag_, pins_.has_had_pins())) co_return MakeError(ErrorCode::kStale);
     Result<ReleaseNumber> current = MakeError(ErrorCode::kOutcomeUnknown);
-    if (!is_resolution_stalled_)
+    if (!is_resolution_stalled_) {
       current = co_await RunWithTimeout(runtime(), kMaxLookupWaitTime, client_.ResolveCurrent());
+    }
     if (current.code() == ErrorCode::kOutcomeUnknown) {
       is_resolution_stalled_ = true;
       // The NFS server and its clients keep a link's target, and take its size for exact.
