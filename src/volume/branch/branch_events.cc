@@ -80,14 +80,16 @@ std::string TranslateBranchPath(LiveVolume& volume, BranchTag tag, std::string p
   if (!path.starts_with('/')) return path;
   VolumeMap& map = volume.map;
   const Branch& branch = volume.header.map.branches.branches.at(tag);
-  // The last directory of `path` that the base has, and the offset of what follows it.
+  // The last directory of `path` that is certainly the base's, and the offset of what follows it.
   InodeId directory = kRootInode;
   size_t offset = 0;
   while (offset < path.size()) {
     const size_t end = std::min(path.find('/', offset + 1), path.size());
     const std::string_view name = std::string_view(path).substr(offset + 1, end - offset - 1);
-    const Entry* entry = map.FindInBase<Entry>(branch, directory, ComputeCookie(directory, name));
-    const InodeId child = entry != nullptr && entry->name == name ? entry->inode : InodeId();
+    const Cached<Entry>& entry = map.Load<Entry>(AddBranchTag(tag, directory), ComputeCookie(directory, name));
+    // A name that the branch has written, even back to its base value, may have led to another directory in `path`.
+    const bool is_inherited = entry.exists() && entry.stamp == kInheritedStamp && entry->name == name;
+    const InodeId child = is_inherited ? RemoveBranchTag(entry->inode) : InodeId();
     const Inode* inode = child ? map.FindInBase<Inode>(branch, child) : nullptr;
     if (inode == nullptr || !inode->IsDirectory()) break;
     directory = child;

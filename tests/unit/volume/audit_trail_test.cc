@@ -228,5 +228,32 @@ TEST_F(AuditTrailTest, RecordsOfATransactionHaveTheMovesOfOthersButNotItsLaterOw
   }
 }
 
+TEST_F(AuditTrailTest, RecordsOfATransactionOmitMovesInADirectoryThatItHasReplaced) {
+  for (const bool swaps_back : {false, true}) {
+    const std::string top = fmt::format("asset-{}", swaps_back);
+    const InodeId root = Create(top, S_IFDIR | 0777);
+    const InodeId current = Create("current", S_IFDIR | 0777, root);
+    Create("wood", S_IFREG | 0644, Create("maps", S_IFDIR | 0777, current));
+    const InodeId next_maps = Create("maps", S_IFDIR | 0777, Create("next", S_IFDIR | 0777, root));
+    Create("wood", S_IFREG | 0644, next_maps);
+    const TestTransaction transaction = Begin(*this, {root});
+    Change(RenameEntry{transaction.root, "current", transaction.root, "previous"});
+    Change(RenameEntry{transaction.root, "next", transaction.root, "current"});
+    Change(RemoveEntry{transaction.Map(next_maps), "wood"});
+    if (swaps_back) {
+      Change(RenameEntry{transaction.root, "current", transaction.root, "next"});
+      Change(RenameEntry{transaction.root, "previous", transaction.root, "current"});
+    }
+    Change(RenameEntry{current, "maps", root, "saved"});
+    Change(CommitTransaction{transaction.id});
+    const uint64_t start_index = ReadPage().end_index;
+    while (AdvanceCommit(*this, /*allows_single_entry=*/true)) {
+    }
+    EXPECT_THAT(ReadPage(start_index).records,
+                testing::Contains(testing::Field(&AuditRecord::path, "/" + top + "/current/maps/wood")))
+        << "swaps_back " << swaps_back;
+  }
+}
+
 }  // namespace
 }  // namespace rowan
