@@ -173,6 +173,22 @@ def test_publisher_cannot_hold_cancel_or_drop_a_volume_without_a_grant(cluster, 
         run_pipeline(*command.split())
 
 
+@pytest.mark.xfail(reason="check6-6: a rollback or activation needs grants only on its own release's volumes",
+                   raises=pytest.fail.Exception, strict=True)
+def test_publisher_cannot_drop_a_volume_without_a_grant_by_rollback_or_activation(cluster, run_pipeline):
+    cluster.run("release", "publish", "nightly", "assets")
+    cluster.run("release", "publish", "nightly", "assets", "secret")
+    cluster.run("release", "publish", "nightly", "--drop", "secret", "--candidate")
+    add_grant(cluster, "--volume", "assets")
+    add_grant(cluster, "--channel", "nightly", "--publish", "--force")
+    commands = ("release activate nightly 3", "release rollback nightly 1")
+    assert_refused(run_pipeline, dict.fromkeys(commands, 'volume "secret"'))
+    run_pipeline("release", "hold", "nightly", 1, "mine")
+    add_grant(cluster, "--volume", "secret")
+    for command in commands:
+        run_pipeline(*command.split())
+
+
 def test_recovery_commands_of_a_mirror_restore_delegated_grants(cluster, create_cluster):
     cluster.run("release", "publish", "nightly", "assets", "secret")
     add_grant(cluster, "--volume", "as*", "--snapshot")
