@@ -17,6 +17,16 @@ void ConfineMutation(Mutation& mutation, InodeId tree_root) {
   if (auto* set = std::get_if<SetLock>(&mutation.operation)) set->requests_delegation = false;
 }
 
+void HideEarlierTransaction(Operation& operation, Version tree_min_version) {
+  // The id of a transaction is the version at which it began.
+  const auto clear_if_earlier = [&](TransactionId& id) {
+    if (Version(id.value()) < tree_min_version) id = TransactionId();
+  };
+  if (auto* commit = std::get_if<CommitTransaction>(&operation)) clear_if_earlier(commit->id);
+  if (auto* abort = std::get_if<AbortTransaction>(&operation)) clear_if_earlier(abort->id);
+  if (auto* keep = std::get_if<KeepTransaction>(&operation)) clear_if_earlier(keep->id);
+}
+
 Task<Status> CheckInodeInTree(Validator& validator, View view, InodeId inode) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VersionedAnswer response,
                             co_await validator.RunQuery({.view = view, .query = GetAttributesQuery{inode}}));

@@ -9,6 +9,8 @@ namespace rowan {
 void ConfineQuery(Query& query);
 // Call it for every mutation. `tree_root` is InodeId() unless the sender has a path grant.
 void ConfineMutation(Mutation& mutation, InodeId tree_root);
+// Makes the shard answer kNotFound if `operation` names a transaction that began before Grant::tree_min_version.
+void HideEarlierTransaction(Operation& operation, Version tree_min_version);
 // kStale unless `inode` is in the tree of `validator`.
 Task<Status> CheckInodeInTree(Validator& validator, View view, InodeId inode);
 

@@ -298,6 +298,7 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   }
   if (mutation.privilege > Privilege::kNobody) mutation.privilege = Privilege::kNobody;
   ConfineMutation(mutation, route.tree != nullptr ? route.tree->key.root : InodeId());
+  if (route.tree != nullptr) HideEarlierTransaction(mutation.operation, route.tree->key.min_version);
   const View view{mutation.volume};
   const LeaseClaim claim = request.claim;
   ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await route.link->writes.Apply(peer, std::move(request)));

@@ -67,6 +67,42 @@ def test_snapshots_from_before_the_grant_are_hidden(shots_cluster):
     assert run_rowan("export", "shots@before", shots_cluster.root / "copy", config=config, check=False).returncode != 0
 
 
+def test_transaction_from_before_the_grant_cannot_be_listed_or_ended(shots_cluster):
+    studio = shots_cluster.mount("shots").path
+    (studio / "shot/docs").mkdir(parents=True)
+    view = Path(run_rowan("transaction", "begin", studio / "shot/docs").stdout.strip())
+    (view / "bids").write_text("secret")
+    config = grant_directory(shots_cluster, "shots:/shot", "--write")
+    vendor = shots_cluster.mount("shots", config=config).path
+    assert "/shot/docs" in shots_cluster.run("transaction", "list", "shots").stdout
+    assert "/shot/docs" not in run_rowan("transaction", "list", "shots", config=config).stdout
+    for command in ("commit", "abort"):
+        assert run_rowan("transaction", command, vendor / view.name, check=False).returncode != 0
+    assert os.listdir(vendor / "docs") == []
+    run_rowan("transaction", "commit", view)
+    run_rowan("transaction", "commit", run_rowan("transaction", "begin", vendor / "docs").stdout.strip())
+
+
+def test_mirrored_partial_release_hides_a_file_deleted_before_the_grant(create_cluster, fuse):
+    primary, standby = (create_cluster("--stores", 3, "--gateways", 1, "--sites", count) for count in (1, 0))
+    primary.run("volume", "create", "shots")
+    studio = primary.mount("shots").path
+    (studio / "shot").mkdir()
+    (studio / "shot/bids").write_text("secret")
+    primary.run("release", "publish", "nightly", "shots")
+    (studio / "shot/bids").unlink()
+    primary.run("mirror", "shots", "--to", standby.config)
+    config = grant_directory(standby, "shots:/shot")
+    (studio / "fix").write_text("new")
+    primary.run("release", "publish", "nightly", "--only", "shots:fix")
+    primary.run("mirror", "shots", "--to", standby.config)
+    primary.run("snapshot", "create", "shots", "after")
+    primary.run("mirror", "shots", "--to", standby.config)
+    snapshots = standby.mount("shots", "--read-only", config=config).path / ".snapshots"
+    assert [name for name in os.listdir(snapshots) if (snapshots / name / "bids").exists()] == []
+    assert os.listdir(snapshots / "after") == []
+
+
 def test_import_export_and_mount_of_all_volumes_use_the_granted_directory(shots_cluster):
     studio = shots_cluster.mount("shots").path
     for name in ("shot", "other"):

@@ -1,4 +1,6 @@
 // Path grants through gateways, whose caches and leases other hosts have filled.
+#include <gtest/gtest-spi.h>
+
 #include "client/transactions/transaction_client.h"
 #include "rpc/schema/delegation.h"
 #include "rpc/schema/lock_wait.h"
@@ -100,6 +102,23 @@ TEST_F(PathGrantTest, TransactionThatMovesADirectoryOutRevokesTheLeases) {
   AcquireLease(*vendor_, particles_);
   ASSERT_THAT(Run(CommitAndWait(owner_->runtime(), owner_->volume(), transaction.id, /*user_id=*/0)), IsOk());
   ExpectUnreachable(particles_);
+}
+
+TEST_F(PathGrantTest, HostCannotEndATransactionFromBeforeItsGrant) {
+  const BegunTransaction transaction = *Run(BeginOnVolume(owner_->volume(), {shot_}));
+  Grant grant = MakePathGrant();
+  grant.client_name = "later";
+  grant.tree_min_version = Run(owner_->volume().Mutate(CreateInode{shot_, "frames", S_IFDIR | 0755}))->version;
+  ASSERT_THAT(SetGrant(grant), IsOk());
+  SimulatedClient client(*cluster_, cluster_->simulator().AddHost("later", Role::kClient));
+  ASSERT_THAT(Run(client.OpenVolume(kVolumeName)), IsOk());
+  for (const Operation& operation : std::vector<Operation>{
+           KeepTransaction{transaction.id}, CommitTransaction{transaction.id}, AbortTransaction{transaction.id}}) {
+    EXPECT_THAT(Run(client.volume().Mutate(operation)), HasCode(ErrorCode::kNotFound));
+  }
+  // Expected failure (check6-4): a mutation of the transaction's inodes is not compared with the grant's version.
+  const bool is_refused = !Run(client.volume().Mutate(CreateInode{transaction.root, "new", S_IFDIR | 0755})).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_F(PathGrantTest, HostCannotChooseItsTree) {

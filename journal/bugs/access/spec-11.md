@@ -7,4 +7,4 @@
   names a snapshot by its version, and pins have no time. A new grant for the same directory keeps the version.
 - **Cost:** A field of the grant and of a query. Feature version 6. After a promotion the grant is made anew, so the vendor loses the earlier snapshots.
 - **Tests:** `ConfinementTest.SnapshotsAndTransactionsFromBeforeTheGrantAreHidden`, `test_snapshots_from_before_the_grant_are_hidden`.
-- **Limits:** The time of a grant of 0.5 is unknown, so it shows all snapshots until it is repeated. In a mirror, the order is that in which it has copied the snapshots.
+- **Limits:** The time of a grant of 0.5 is unknown, so it shows all snapshots until it is repeated. In a mirror, the order is that in which it has copied the snapshots (see also [check6-5](check6-5.md)).

@@ -31,6 +31,11 @@ bool HasDirectory(VolumeMap& map, Version snapshot, InodeId id, absl::FunctionRe
 
 }  // namespace
 
+bool GrantedTree::PrecedesGrant(Version version) const {
+  // A mirror's passed snapshot has old content under a new version.
+  return version < min_version_ || (min_version_ && volume_.header.backup.passed_snapshots.contains(version));
+}
+
 bool GrantedTree::Contains(InodeId inode) {
   const BranchTag tag = GetBranchTag(inode);
   if (!snapshot_ && !tag) return ContainsLiveInode(inode);

@@ -19,7 +19,8 @@ class GrantedTree {
 
   InodeId root() const { return root_; }
   Version snapshot() const { return snapshot_; }
-  bool PrecedesGrant(Version version) const { return version < min_version_; }
+  // Whether the content of the snapshot or branch base `version` may be older than the grant.
+  bool PrecedesGrant(Version version) const;
   LiveVolume& volume() const { return volume_; }
 
   bool Contains(InodeId inode);
