@@ -67,6 +67,8 @@ bool HasRestrictedPublisher(const std::vector<Grant>& grants, const Release& rel
   });
 }
 
+}  // namespace
+
 MirroredRelease MakeMirroredRelease(const Release& release, uint32_t retention_count) {
   MirroredRelease mirrored{.channel = release.channel, .retention_count = retention_count};
   for (const ReleasedVolume& volume : release.volumes) {
@@ -75,8 +77,6 @@ MirroredRelease MakeMirroredRelease(const Release& release, uint32_t retention_c
   }
   return mirrored;
 }
-
-}  // namespace
 
 // A snapshot name has at most 64 characters.
 std::string MakeMirroredReleaseName(std::string_view channel, Version version) {

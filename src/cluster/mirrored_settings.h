@@ -12,6 +12,8 @@ namespace rowan {
 // The name under which a mirror keeps the source's snapshot `version` of a release of `channel`.
 std::string MakeMirroredReleaseName(std::string_view channel, Version version);
 
+MirroredRelease MakeMirroredRelease(const Release& release, uint32_t retention_count);
+
 // Sets only the entries.
 MirroredSettings SelectMirroredSettings(const VolumeInfo& volume, const std::vector<Grant>& grants,
                                         const std::vector<ChannelOverview>& channels);

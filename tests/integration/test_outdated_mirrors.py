@@ -151,12 +151,18 @@ def test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published
     assert commands[0].startswith(f"# This cluster lacks assets@{name}")
 
 
-def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(clusters):
+@pytest.mark.parametrize("later_release", [None, "activated", "candidate"])
+def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(clusters, fuse, later_release):
     primary, standby = clusters
     primary.run("access", "grant", "vendor", "--volume", "assets", "--write")
+    import_file(primary, "assets:texture", b"release 1")
     primary.run("release", "publish", "nightly", "assets")
     primary.run("mirror", "assets", "--to", standby.config)
     primary.run("access", "revoke", "vendor")
+    if later_release:
+        import_file(primary, "assets:texture", b"release 2")
+        primary.run("release", "publish", "nightly", *(["--candidate"] if later_release == "candidate" else []))
+    import_file(primary, "assets:texture", b"work in progress")
     primary.run("snapshot", "create", "assets", "hourly")
     import_file(primary, "assets:large", os.urandom(8 << 20))
     primary.run("release", "publish", "nightly")
@@ -167,7 +173,8 @@ def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(
     recover_volumes(standby, ["assets"])
     assert list_grants(standby) == []
     # The current release has not arrived, so the previous one is recovered.
-    assert standby.run("release", "list", "nightly", check=False).returncode == 0
+    expected = b"release 2" if later_release == "activated" else b"release 1"
+    assert (standby.mount_release("nightly").path / "current/assets/texture").read_bytes() == expected
 
 
 def test_release_is_not_recovered_with_the_mirror_of_a_deleted_namesake(clusters):

@@ -6,6 +6,6 @@
 
 **Cause.** An intermediate round saved the source's current release before its snapshot had arrived.
 
-**Fix.** Such a round keeps the saved release of that channel, unless another has replaced it by the round's version. It costs one more call.
+**Fix.** Such a round keeps the saved release of that channel, unless a newer one has arrived ([check6-3](check6-3.md)). It costs one more call.
 
 **Test.** `test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content`.

@@ -8,6 +8,6 @@
 
 **Fix.** From feature version 6 every round saves them.
 
-**Cost.** If the current release has not arrived yet, and the saved one has been replaced by a third, the command is a comment. See [check5-1](check5-1.md).
+**Cost.** If the current release has not arrived yet, an earlier one is printed. See [check5-1](check5-1.md) and [check6-3](check6-3.md).
 
 **Test.** `test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content`.

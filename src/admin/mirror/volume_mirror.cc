@@ -48,6 +48,25 @@ Task<Result<MirroredSettings>> ReadCatalog(ClusterAccess& cluster, VolumeInfo vo
   co_return SelectMirroredSettings(volume, cluster.groups.topology().grants, channels);
 }
 
+// The releases of `volume` that are or were current, oldest first in each channel. Empty for a client's grant, which
+// shows only the current ones, through ReadCatalog.
+Task<Result<std::vector<MirroredRelease>>> ListActiveReleases(ClusterAccess& cluster, VolumeInfo volume) {
+  std::vector<MirroredRelease> releases;
+  if (cluster.is_client) co_return releases;
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto channels,
+                            co_await cluster.groups.CallGroup(kCatalogGroup, ListChannelsRequest()));
+  const auto is_volume = [&](const ReleasedVolume& released) { return released.view.volume == volume.id; };
+  for (const ChannelOverview& channel : channels) {
+    for (const ReleaseOverview& overview : channel.releases) {
+      if (overview.state == ReleaseState::kActive && !overview.is_candidate &&
+          std::ranges::any_of(overview.release.volumes, is_volume)) {
+        releases.push_back(MakeMirroredRelease(overview.release, channel.retention_count));
+      }
+    }
+  }
+  co_return releases;
+}
+
 class MirrorUpdate {
  public:
   MirrorUpdate(MirrorLink& link, MirrorProgress& progress)
@@ -428,8 +447,8 @@ class MirrorUpdate {
     co_return std::move(page.files);
   }
 
-  // `settings_`, but in place of a release that comes after `version`, the one that the mirror has saved for that
-  // channel, unless another has replaced it by `version`.
+  // `settings_`, but in place of a release that comes after `version`, the newest of that channel that the mirror has
+  // by the end of that round: an earlier one that the source still lists, or else the one that the mirror has saved.
   Task<Result<MirroredSettings>> SelectSettingsForRound(Version version) {
     const auto get_version = [&](const MirroredRelease& release) {
       const auto found = release.snapshots.find(source_.name);
@@ -439,18 +458,27 @@ class MirrorUpdate {
     MirroredSettings settings = settings_;
     if (std::ranges::none_of(ListEntries<MirroredRelease>(settings), is_later)) co_return settings;
     ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus target, co_await ReadTargetStatus());
-    const MirroredSettings saved_settings = target.settings.value_or(MirroredSettings());
-    for (const MirroredRelease& saved : ListEntries<MirroredRelease>(saved_settings)) {
-      const bool is_replaced = std::ranges::any_of(versions_, [&](const auto& entry) {
-        return entry.first > get_version(saved) && entry.first <= version &&
-               std::ranges::count(entry.second.mirrored_snapshots, MakeMirroredReleaseName(saved.channel, entry.first),
-                                  &MirroredSnapshot::name) > 0;
-      });
-      for (MirroredSetting& setting : settings.entries) {
-        auto* const release = std::get_if<MirroredRelease>(&setting);
-        if (release != nullptr && release->channel == saved.channel && is_later(*release) && !is_replaced) {
-          *release = saved;
-        }
+    std::map<std::string, MirroredRelease> copied_releases;  // By channel.
+    for (const MirroredRelease& saved : ListEntries<MirroredRelease>(target.settings.value_or(MirroredSettings()))) {
+      copied_releases[saved.channel] = saved;
+    }
+    const auto list_releases = [volume = source_](ClusterAccess& cluster) {
+      return ListActiveReleases(cluster, volume);
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto releases, co_await link_.source.Call(link_.runtime(), list_releases));
+    for (const MirroredRelease& release : releases) {
+      const Version release_version = get_version(release);
+      const bool is_copied = release_version == version || target.snapshot_sources.contains(MakeMirroredReleaseName(
+                                                               release.channel, release_version));
+      const auto previous = copied_releases.find(release.channel);
+      if (is_copied && (previous == copied_releases.end() || release_version > get_version(previous->second))) {
+        copied_releases[release.channel] = release;
+      }
+    }
+    for (MirroredSetting& setting : settings.entries) {
+      auto* const release = std::get_if<MirroredRelease>(&setting);
+      if (release != nullptr && is_later(*release) && copied_releases.contains(release->channel)) {
+        *release = copied_releases.at(release->channel);
       }
     }
     co_return settings;
