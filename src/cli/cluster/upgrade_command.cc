@@ -19,7 +19,9 @@ Status RunUpgrade(const GlobalOptions& options, const NoArguments& /*arguments*/
   if (previous_version < kFeatureVersion6 && version >= kFeatureVersion6) {
     text +=
         "\nFrom now on, `rowan release publish` refuses changes that no transaction or import has made. Give nightly "
-        "jobs that publish such changes --allow-uncommitted, or set ROWAN_ALLOW_UNCOMMITTED=1 for them.";
+        "jobs that publish such changes --allow-uncommitted, or set ROWAN_ALLOW_UNCOMMITTED=1 for them."
+        "\nRepeat `rowan access grant` for each grant of a directory. Until then it still shows the snapshots from "
+        "before it.";
   }
   PrintResult(options, {{"previous_feature_version", previous_version.value()}, {"feature_version", version.value()}},
               text);
