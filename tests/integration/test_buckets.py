@@ -273,9 +273,10 @@ def test_commands_name_what_is_wrong_with_a_bucket(create_cluster, fuse, server,
     assert_no_secrets(cluster, "another-secret")
 
 
-def create_archived_show(create_cluster, server, tmp_path, contents, url=None):
+def create_archived_show(create_cluster, server, tmp_path, contents, url=None, cell_count=1):
     """Returns the cluster, its bucket and the class's directory there."""
-    cluster, bucket = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0), server.create_bucket()
+    cluster = create_cluster("--cells", cell_count, "--stores", 3, "--gateways", 1, "--sites", 0)
+    bucket = server.create_bucket()
     url = url or f"http://127.0.0.1:{server.port}"
     added = cluster.run_json("storage-class", "add", "archive", "--s3", f"{url}/{bucket}",
                              "--credentials", write_credentials(tmp_path / "credentials"))
@@ -289,17 +290,39 @@ def create_archived_show(create_cluster, server, tmp_path, contents, url=None):
     return cluster, bucket, added["directory"]
 
 
-def test_replica_without_the_old_objects_is_refused_during_an_outage(create_cluster, fuse, server, proxy, tmp_path):
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["live", "deleted"])
+def test_replica_without_the_old_objects_is_refused_during_an_outage(create_cluster, fuse, server, proxy, tmp_path,
+                                                                     is_deleted):
     cluster, bucket, prefix = create_archived_show(create_cluster, server, tmp_path, {"plate": b"frames"}, proxy.url)
-    # Only a deleted volume has the objects, and its clone reads them.
-    cluster.run("volume", "clone", "show", "sequel")
-    cluster.run("volume", "delete", "show", "--force")
+    if is_deleted:
+        # Only a deleted volume has the objects, and its clone reads them.
+        cluster.run("volume", "clone", "show", "sequel")
+        cluster.run("volume", "delete", "show", "--force")
     proxy.fault = lambda _: create_error(404, "NoSuchBucket")
     replica, url = server.create_bucket(), f"http://127.0.0.1:{server.port}"
     server.send_request("PUT", f"/{replica}/{prefix}owner", body=server.send_request("GET", f"/{bucket}/{prefix}owner"))
     set_url = ["storage-class", "set", "archive", "--s3"]
     assert "incomplete copy" in cluster.run(*set_url, f"{url}/{replica}", check=False).stderr
     cluster.run(*set_url, f"{url}/{bucket}")
+
+
+@pytest.mark.parametrize("has_cold_class", [False, True], ids=["unrelated", "archiving"])
+def test_new_url_needs_only_the_shards_of_archiving_volumes(create_cluster, fuse, server, proxy, tmp_path,
+                                                            has_cold_class):
+    cluster, bucket, _ = create_archived_show(create_cluster, server, tmp_path, {"plate": b"frames"}, proxy.url, 2)
+    cluster.run("volume", "create", "scratch")
+    shards_by_cell = {group["cell"]: group["name"] for group in cluster.run_json("status")["groups"]}
+    for cell, name in enumerate(("show", "scratch")):
+        if cluster.run_json("volume", "show", name)["shard"] != shards_by_cell[cell]:
+            cluster.run("volume", "move", name, shards_by_cell[cell])
+    if has_cold_class:
+        cluster.run("volume", "set", "scratch", "--cold-class", "archive")
+    cluster.kill_nodes("meta-3", "meta-4", "meta-5")
+    proxy.fault = lambda _: create_error(404, "NoSuchBucket")
+    url = f"http://127.0.0.1:{server.port}/{bucket}"
+    result = cluster.run("storage-class", "set", "archive", "--s3", url, check=not has_cold_class)
+    if has_cold_class:
+        assert result.returncode != 0 and '"scratch"' in result.stderr and "--take-over" in result.stderr
 
 
 def test_fsck_lists_only_the_files_in_a_damaged_segment(create_cluster, fuse, server, tmp_path):

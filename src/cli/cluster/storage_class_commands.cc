@@ -113,11 +113,19 @@ Result<std::vector<ObjectId>> SampleBucketObjects(AdminClient& admin, PlacementG
   ROWAN_ASSIGN_OR_RETURN(const auto volumes, ListVolumesWithObjects(admin));
   for (const VolumeInfo& volume : volumes) {
     if (objects.size() == kMaxSampleCount) break;
-    ROWAN_ASSIGN_OR_RETURN(const auto page, admin.CallVolume(ListVolumeObjectsRequest{volume.group, volume.id}));
-    const auto found = std::ranges::find_if(page, [&](const ObjectUsage& usage) {
+    // It has never archived an object, so its shard may be down. The sources of a clone are listed themselves.
+    if (!volume.cold_policy) continue;
+    const auto page = admin.CallVolume(ListVolumeObjectsRequest{volume.group, volume.id});
+    if (!page.ok()) {
+      return MakeError(page.code(),
+                       "cannot check the new URL for the objects of volume {:?}: {}; retry once its shard answers, or "
+                       "if the bucket is lost, pass --take-over and run `rowan fsck`",
+                       volume.name, page.status());
+    }
+    const auto found = std::ranges::find_if(*page, [&](const ObjectUsage& usage) {
       return usage.forward && usage.forward->object.placement.group() == group;
     });
-    if (found != page.end()) objects.insert(found->forward->object);
+    if (found != page->end()) objects.insert(found->forward->object);
   }
   return std::vector(objects.begin(), objects.end());
 }
