@@ -532,6 +532,65 @@ def test_host_with_an_expired_session_keeps_its_stores_beside_a_reader(create_cl
     assert (errors, remote.read_bytes()[:1]) == ([], b"s")
 
 
+def test_host_with_an_expired_session_does_not_read_stores_that_were_refused(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--stores", 3, "--gateways", 2, "--set", "meta.session_timeout=10s")
+    cluster.run("volume", "create", "shots")
+    local, remote = (cluster.mount("shots", "--gateway", f"gateway-{index}", "--no-failover").path / NAME
+                     for index in range(2))
+    local.write_bytes(b"o" * PAGE)
+    errors = []
+    with contextlib.suppress(OSError), map_file(local) as (file, mapping):  # The close fails too.
+        mapping[:] = b"s" * PAGE
+        with contextlib.ExitStack() as stack:
+            with pause_nodes(cluster, ["gateway-0"]):
+                wait_until(lambda: is_path_mappable(remote), "the session has expired", 120)
+                stack.enter_context(open(remote, "rb"))
+            with pytest.raises(OSError):
+                mapping.flush()
+        wait_until(lambda: count_resident_pages(mapping) == 0, "the host has dropped the pages", 30)
+        for call in (lambda: os.pread(file.fileno(), 1, 0), mapping.flush):
+            with pytest.raises(OSError) as error:
+                call()
+            errors.append(error.value.errno)
+    assert errors == [errno.EIO] * 2
+    assert remote.read_bytes() == b"o" * PAGE
+
+
+@requires_root
+def test_modification_time_is_set_below_a_stopped_mount(shots_cluster):
+    outer = shots_cluster.mount("shots")
+    shots_cluster.run("volume", "create", "inner")
+    inner_path = outer.path / "inner"
+    inner_path.mkdir()
+    shots_cluster.run("mount", "inner", inner_path, "--state-directory", shots_cluster.root / "inner")
+    outer_pid = outer.get_pid()
+    try:
+        with open(inner_path / NAME, "wb", 0) as file, ThreadPoolExecutor(1) as executor:
+            os.kill(outer_pid, signal.SIGSTOP)
+            try:
+                for seconds in (1000, 2000):
+                    executor.submit(os.utime, file.fileno(), (seconds, seconds)).result(timeout=60)
+            finally:
+                os.kill(outer_pid, signal.SIGCONT)
+            assert os.fstat(file.fileno()).st_mtime == 2000
+    finally:
+        run("umount", "--lazy", inner_path)
+
+
+@requires_root
+@pytest.mark.xfail(reason="check7-2: appends make the kernel discard the new mode", raises=AssertionError, strict=False)
+@pytest.mark.usefixtures("deadlock_watchdog")
+def test_open_beside_appends_has_the_access_that_another_host_has_granted(shots_cluster):
+    local, remote = (shots_cluster.mount("shots").path for _ in range(2))
+    local.chmod(0o755)
+    with open(local / NAME, "ab", 0) as file, repeat_in_process(lambda: file.write(b"x" * 500)):
+        for mode in (0o600, 0o644) * 10:
+            os.chmod(remote / NAME, mode)
+            result = subprocess.run(["head", "-c1", NAME], cwd=local, user=1000, group=1000, extra_groups=[],
+                                    capture_output=True)
+            assert (result.returncode == 0) == (mode == 0o644), result
+
+
 @RESTARTS
 def test_restart_just_after_a_locked_file_was_reopened_keeps_its_cache_lock(cluster, fuse, restart):
     cluster.run("volume", "create", "shots")

@@ -12,4 +12,4 @@ Cost: a changed rule of the state machine.
 
 Test: `ExpiredWriterOutlastsAReaderAndChangesNothingUnderIt`.
 
-That remainder is open: `msync` gives EIO, and the stores are lost. Its expected failure is `test_host_with_an_expired_session_keeps_its_stores_beside_a_reader`.
+That remainder is open: `msync` fails, and the stores are lost ([check7-3](check7-3.md)). Its expected failure is `test_host_with_an_expired_session_keeps_its_stores_beside_a_reader`.

@@ -18,6 +18,7 @@ constexpr size_t kReadAheadBytes = kMiB;
 constexpr Duration kShutdownTimeout = 3s;
 // The successor repeats the requests that take longer.
 constexpr Duration kHandoverDrainTimeout = 100ms;
+constexpr Duration kMountPointWalkTimeout = 5s;
 constexpr const char* kCapabilitiesOptionName = "the FUSE capabilities";
 
 // The options that the kernel has fixed for the lifetime of the mount, by the name under which users know them.
@@ -194,9 +195,21 @@ Task<std::optional<InodeStatus>> DeviceConnection::RefreshInode(uint64_t node, s
   co_return *status;
 }
 
+Task<bool> DeviceConnection::IsMountPointResponsive() {
+  if (!overdue_walk_.expired()) co_return false;
+  const std::shared_ptr<void> walk = std::make_shared<Empty>();
+  const bool has_returned =
+      co_await CallOnWorker(runtime_, kMountPointWalkTimeout, [path = options().mount_point, walk] {
+        std::ignore = FindDeviceNumber(path);
+        return true;
+      });
+  if (!has_returned) overdue_walk_ = walk;
+  co_return has_returned;
+}
+
 // Older kernels end `syncfs` once the WRITE requests are queued. The GETATTR of a probe follows them in that queue.
 Task<> DeviceConnection::WriteDirtyPages(uint64_t node) {
-  if (!threads_) co_return;
+  if (!co_await IsMountPointResponsive() || !threads_) co_return;
   co_await runtime_.RunBlocking(
       [probe = MakeProbe(node)] { RunWithPrivateDescriptors(-1, [&] { probe.SyncMount(); }); });
   std::ignore = co_await RefreshInode(node, /*link=*/"");

@@ -58,6 +58,8 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   Task<> EndAtTerminationSignal();
   Task<> EndAtHandover();
   Task<> SendNotification(std::function<void(fuse_session*)> notify);
+  // False if a path walk to the mount point times out, or an earlier one that timed out is still blocked.
+  Task<bool> IsMountPointResponsive();
   InodeProbe MakeProbe(uint64_t node) const { return {options().mount_point, supervisor_.mount().device_number, node}; }
 
   // Requests and replies: device_requests.cc.
@@ -89,6 +91,7 @@ class DeviceConnection final : public FuseConnection, private DeviceThreads::Han
   std::unique_ptr<RequestSlots> slots_;
   std::unique_ptr<DeviceThreads> threads_;  // Set while mounted.
   size_t refresh_count_ = 0;                // Of the threads of this process that may be sending requests.
+  std::weak_ptr<void> overdue_walk_;        // Owned by the worker of a path walk that has timed out.
   Semaphore worker_reply_slots_{kMaxWorkerReplyCount};
   TaskGroup worker_replies_;
 };

@@ -100,6 +100,8 @@ Task<Status> LiveFileSystem::WritePages(fuse_req_t request, InodeId inode, uint6
   if (status.ok()) status = (co_await client_.Write(write, std::move(data))).status();
   if (!status.ok()) {
     file->RecordPageWriteError(status.code);
+    // The kernel keeps the refused page as clean, while the reader that caused kBusy has the saved content.
+    if (status.code == ErrorCode::kBusy) file->FailHandles();
     co_return status;
   }
   fuse_reply_write(request, length);
