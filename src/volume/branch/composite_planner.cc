@@ -152,7 +152,8 @@ class CompositePlanner {
   // For the imports that have been moved to the paths, or above them. Requires `links_` and `ancestors_`.
   Status CheckImportRoots() const {
     const auto is_published = [&](InodeId root) {
-      return ancestors_.contains(root) || (links_.contains(root) && links_.at(root).source_count > 0);
+      return root == kRootInode || ancestors_.contains(root) ||
+             (links_.contains(root) && links_.at(root).source_count > 0);
     };
     for (const UnfinishedFile& mark : unfinished_list_.files) {
       const auto roots = unfinished_list_.import_roots.find(mark.path);

@@ -31,12 +31,22 @@ struct ImportMark {
   bool awaits_root = false;                // The import has yet to create the inode at its path.
 };
 
-constexpr size_t kMaxImportRootCount = 16;
+constexpr size_t kMaxImportRootCount = 32;
+// A moved file is whole or has its own mark, so it becomes a root only below this count, and cannot cause an overflow.
+constexpr size_t kMaxRootCountForFiles = 16;
+// Among the roots, it records that there were too many. kRootInode then replaces them, which covers every path.
+constexpr InodeId kOverflowRoot{};
+
+bool HasOverflowed(const std::optional<std::set<InodeId>>& roots) { return roots && roots->contains(kOverflowRoot); }
 
 // `roots` and `added_roots` are as ImportMark::roots.
 void AddRoots(std::optional<std::set<InodeId>>& roots, const std::optional<std::set<InodeId>>& added_roots) {
   if (roots && added_roots) roots->insert(added_roots->begin(), added_roots->end());
-  if (!added_roots || (roots && roots->size() > kMaxImportRootCount)) roots.reset();
+  if (HasOverflowed(roots) || HasOverflowed(added_roots) || (roots && roots->size() > kMaxImportRootCount)) {
+    roots = std::set{kOverflowRoot, kRootInode};
+  } else if (!added_roots) {
+    roots.reset();
+  }
 }
 
 // From feature version 4 on, each import has its own key: its path, this character and its session.
@@ -68,9 +78,10 @@ InodeId ResolvePath(LiveVolume& volume, const std::string& path) {
   return id;
 }
 
-// Whether a directory that `mark` has written exists, and is not at or above `path` any more.
+// Whether a directory that `mark` has written may exist, and not be at or above `path` any more.
 bool HasMovedRoot(LiveVolume& volume, const ImportMark& mark, const std::string& path) {
   if (!mark.roots) return false;
+  if (HasOverflowed(mark.roots)) return true;
   const InodeId target = ResolvePath(volume, path);
   return std::ranges::any_of(*mark.roots, [&](InodeId root) {
     const Inode* inode = FindVisibleInode(volume.map, Version(), root);
@@ -431,7 +442,12 @@ void RecordMoveOutOfImports(LiveVolume& volume, const RenameEntry& rename) {
     const InodeId directory = is_source_inside ? rename.target_directory : rename.source_directory;
     const std::string& name = is_source_inside ? rename.target_name : rename.source_name;
     if (const Entry* moved = volume.map.Find<Entry>(Version(), directory, ComputeCookie(directory, name))) {
-      AddRoots(mark.roots, std::set{RemoveBranchTag(moved->inode)});
+      const InodeId moved_id = moved->inode;
+      if (mark.roots && mark.roots->size() >= kMaxRootCountForFiles) {
+        const Inode* inode = FindVisibleInode(volume.map, Version(), moved_id);
+        if (inode != nullptr && !inode->IsDirectory()) continue;
+      }
+      AddRoots(mark.roots, std::set{RemoveBranchTag(moved_id)});
       volume.store().Put(row.key, EncodeToString(mark));
     }
   }

@@ -208,6 +208,42 @@ TEST_F(ListBoundsTest, PartOfAnImportThatIsMovedAwayStaysUnfinished) {
   EXPECT_EQ(TryHold(), Status());
 }
 
+TEST_F(ListBoundsTest, ImportWithTooManyMovedDirectoriesStaysUnfinished) {
+  const InodeId library = Create("library", kDirectoryMode);
+  const Version base = Release();
+  Import("incoming", /*succeeds=*/false);
+  const InodeId incoming = RunQuery(LookupQuery{kRootInode, "incoming"})->inode;
+  for (int index = 0; index < 40; ++index) {
+    const std::string name = std::to_string(index);
+    Create(name, kDirectoryMode, incoming);
+    ASSERT_TRUE(Mutate(RenameEntry{incoming, name, library, name}).ok());
+  }
+  CreateSnapshot("moved");
+  for (int round = 0; round < 2; ++round) {
+    Import("incoming", /*succeeds=*/true);
+    EXPECT_EQ(TryHold().code, ErrorCode::kBusy);
+    for (const char* path : {"library", "library/0", "library/39"}) {
+      EXPECT_THAT(PublishOnly(base, path), HasSubstr("importing"));
+    }
+    Revert("moved");
+  }
+}
+
+TEST_F(ListBoundsTest, FilesMovedOutOfAnImportDoNotRefuseUnrelatedPaths) {
+  Create("unrelated");
+  const InodeId archive = Create("archive", kDirectoryMode);
+  const Version base = Release();
+  Import("incoming", /*succeeds=*/false);
+  const InodeId incoming = RunQuery(LookupQuery{kRootInode, "incoming"})->inode;
+  for (int index = 0; index < 40; ++index) {
+    const std::string name = std::to_string(index);
+    Create(name, S_IFREG, incoming);
+    ASSERT_TRUE(Mutate(RenameEntry{incoming, name, archive, name}).ok());
+  }
+  EXPECT_EQ(PublishOnly(base, "unrelated"), "");
+  EXPECT_THAT(PublishOnly(base, "archive"), HasSubstr("importing"));
+}
+
 TEST_F(ListBoundsTest, PublishWaitsForTheUnfinishedFilesOfARemovedTree) {
   const InodeId directory = Create("failed", kDirectoryMode);
   for (int index = 0; index < 5; ++index) AbandonFile(MakeName(), directory);
