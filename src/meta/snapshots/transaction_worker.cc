@@ -4,6 +4,7 @@
 #include "meta/shard/tree_leases.h"
 #include "meta/snapshots/merge_space.h"
 #include "rpc/schema/transaction_support.h"
+#include "runtime/space_reserve.h"
 
 namespace rowan {
 namespace {
@@ -17,6 +18,16 @@ std::vector<LeaseKey> ListInodeKeys(VolumeId volume, InodeId inode) {
   std::vector<LeaseKey> keys;
   AppendInodeKeys(volume, inode, keys);
   return keys;
+}
+
+// Whether a commit of `byte_count` may continue on nearly full disks. A pause blocks the volume's other commits, also
+// those that delete files. The leader's disk stands for the others, so it counts only if it is nearly full too.
+Task<bool> FitsInHeadroom(Runtime& runtime, uint64_t byte_count) {
+  const Result<DiskSpace> space = co_await runtime.disk().GetSpace();
+  if (!space.ok()) co_return false;
+  const uint64_t headroom_bytes = ComputeHeadroomBytes(*space);
+  co_return byte_count <= headroom_bytes / 4 && space->available_bytes >= headroom_bytes / 2 &&
+      space->available_bytes <= headroom_bytes + headroom_bytes / 4;
 }
 
 }  // namespace
@@ -78,7 +89,10 @@ Task<Status> TransactionWorker::RunStepIfItFits(volume::NextCommitStep step, Com
     command.required_disk_bytes = size.byte_count;
     co_return (co_await shard_.ProposeInTerm(term_, command)).status();
   }
-  if (size.byte_count >= kMinLargeMergeBytes && shard_.group().IsSpaceLow()) co_return MakeError(ErrorCode::kNoSpace);
+  if (size.byte_count >= kMinLargeMergeBytes && shard_.group().IsSpaceLow()) {
+    const bool fits = co_await FitsInHeadroom(runtime_, size.byte_count);
+    if (!fits) co_return MakeError(ErrorCode::kNoSpace);
+  }
   co_return co_await RunStep(step);
 }
 
