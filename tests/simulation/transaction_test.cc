@@ -1,4 +1,5 @@
 // The leader's part in transactions: leases, recalls, and commits that outlast a leader or a shard.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "rpc/schema/backup.h"
@@ -106,6 +107,17 @@ TEST_F(MergeSpaceTest, RevertThatDoesNotFitIsRefusedAndCanBeRepeated) {
   EXPECT_EQ(Run(cluster_->CallVolume(request)).code(), ErrorCode::kNoSpace);
   LimitMetaDisks(kGiB);
   EXPECT_THAT(Run(cluster_->CallVolume(request)), IsOk());
+}
+
+// Expected failure, check8-4: the estimate omits the replaced records, which the revert copies to the history.
+TEST_F(MergeSpaceTest, RevertThatRemovesLargeRecordsIsRefused) {
+  SimulatedClient& client = MountVolume();
+  ASSERT_THAT(Run(cluster_->CallVolume(CreateSnapshotRequest{volume_.group, volume_.id, "monday"})), IsOk());
+  CreateLargeRecords(client, kRootInode);
+  LimitMetaDisks(6 * kMiB);
+  const RevertVolumeRequest request{volume_.group, volume_.id, "monday", "before"};
+  const ErrorCode error_code = Run(cluster_->CallVolume(request)).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ErrorCode::kNoSpace), "error_code");
 }
 
 TEST_F(MergeSpaceTest, TransactionDeletesFilesOnNearlyFullDisks) {

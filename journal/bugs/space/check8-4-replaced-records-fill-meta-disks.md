@@ -5,3 +5,4 @@
 - **Cause:** `merge_size.cc` counts the written records, but not the replaced ones, which are copied to the history if a snapshot keeps them.
 - **Open:** No fix has been tried. The estimate must add those records, and for a revert the creations after its target. A deleting transaction
   must remain possible on nearly full disks.
+- **Test:** `RevertThatRemovesLargeRecordsIsRefused`, an expected failure.
