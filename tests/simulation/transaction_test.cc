@@ -97,6 +97,34 @@ TEST_F(MergeSpaceTest, CommitThatDoesNotFitIsRefusedAndCanBeRepeated) {
   EXPECT_EQ(Commit(client, transaction.id).state, TransactionState::kCommitted);
 }
 
+TEST_F(MergeSpaceTest, CommitThatFitsInTheHeadroomContinuesOnNearlyFullDisks) {
+  SimulatedClient& client = MountVolume();
+  const Transaction transaction = Begin(client);
+  CreateLargeRecords(client, transaction.root);
+  CreateFiles(client, Run(client.volume().Mutate(CreateInode{transaction.root, "tiles", S_IFDIR}))->attributes->inode,
+              4200);
+  cluster_->RunFor(30s);  // For a checkpoint.
+  const std::vector<std::string> nodes = cluster_->ListNodes(NodeKind::kMeta);
+  for (const std::string& node : nodes) {
+    // The headroom grows with the capacity.
+    const auto filler = *Run(GetHost(node).runtime().disk().OpenFile("filler", Disk::OpenMode::kCreateIfMissing));
+    ASSERT_THAT(Run(filler->Write(0, Buffer::AllocateZeroed(400 * kMiB), Durability::kSynced)), IsOk());
+  }
+  for (const std::string& node : nodes) GetHost(node).SetDiskLatency(300ms);  // The commit outlasts a space check.
+  ASSERT_THAT(Run(client.volume().Mutate(CommitTransaction{transaction.id})), IsOk());
+  cluster_->RunFor(2s);
+  for (const std::string& node : nodes) {
+    const DiskSpace space = *Run(GetHost(node).runtime().disk().GetSpace());
+    GetHost(node).SetDiskCapacity((space.total_bytes - space.available_bytes) / 5 * 6);  // A sixth is free.
+  }
+  const auto get_state = [&] {
+    return Run(client.reader().RunQuery(ListTransactionsQuery{transaction.id}))->transactions.at(0).state;
+  };
+  ASSERT_EQ(get_state(), TransactionState::kCommitting);
+  cluster_->RunFor(2min);
+  EXPECT_EQ(get_state(), TransactionState::kCommitted);
+}
+
 TEST_F(MergeSpaceTest, RevertThatDoesNotFitIsRefusedAndCanBeRepeated) {
   SimulatedClient& client = MountVolume();
   const std::vector<InodeId> files = CreateLargeRecords(client, kRootInode);

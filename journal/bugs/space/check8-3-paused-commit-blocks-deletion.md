@@ -5,5 +5,5 @@
 - **Cause:** Every commit of 4 MiB or more paused while space was low, and a volume runs one commit at a time.
 - **Fix, in part:** A commit continues if it fits in a quarter of the headroom, while the leader's disk is nearly full and has half of the headroom free.
 - **Cost:** Such commits can use half of the headroom. A follower with less free space than the leader is not asked.
-- **Test:** Only the script that found it.
+- **Test:** `CommitThatFitsInTheHeadroomContinuesOnNearlyFullDisks`.
 - **Still open:** A larger commit still pauses, cannot be aborted, and is not named by `status`. A merge that has begun cannot be undone.
