@@ -20,7 +20,7 @@ void ConfineMutation(Mutation& mutation, InodeId tree_root) {
 void HideEarlierTransaction(Operation& operation, Version tree_min_version) {
   // The id of a transaction is the version at which it began.
   const auto clear_if_earlier = [&](TransactionId& id) {
-    if (Version(id.value()) < tree_min_version) id = TransactionId();
+    if (Version(id.value()) <= tree_min_version) id = TransactionId();
   };
   if (auto* commit = std::get_if<CommitTransaction>(&operation)) clear_if_earlier(commit->id);
   if (auto* abort = std::get_if<AbortTransaction>(&operation)) clear_if_earlier(abort->id);

@@ -83,6 +83,18 @@ def test_transaction_from_before_the_grant_cannot_be_listed_or_ended(shots_clust
     run_rowan("transaction", "commit", run_rowan("transaction", "begin", vendor / "docs").stdout.strip())
 
 
+def test_only_the_transaction_directly_before_a_grant_is_hidden(shots_cluster):
+    studio = shots_cluster.mount("shots").path
+    (studio / "shot/docs").mkdir(parents=True)
+    view = Path(run_rowan("transaction", "begin", studio / "shot/docs").stdout.strip())
+    config = grant_directory(shots_cluster, "shots:/shot", "--write")
+    vendor = shots_cluster.mount("shots", config=config).path
+    assert "/shot/docs" not in run_rowan("transaction", "list", "shots", config=config).stdout
+    assert run_rowan("transaction", "abort", vendor / view.name, check=False).returncode != 0
+    run_rowan("transaction", "commit", run_rowan("transaction", "begin", vendor / "docs").stdout.strip())
+    run_rowan("transaction", "commit", view)
+
+
 def test_mirrored_partial_release_hides_a_file_deleted_before_the_grant(create_cluster, fuse):
     primary, standby = (create_cluster("--stores", 3, "--gateways", 1, "--sites", count) for count in (1, 0))
     primary.run("volume", "create", "shots")

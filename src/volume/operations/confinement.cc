@@ -90,7 +90,7 @@ class QueryRules {
   Result<Answer> operator()(const ListTransactionsQuery& /*query*/) {
     ROWAN_ASSIGN_OR_RETURN(Answer answer, answer_query_());
     std::erase_if(std::get<TransactionList>(answer).transactions, [&](const TransactionInfo& info) {
-      return tree_.PrecedesGrant(Version(info.id.value())) || !tree_.Contains(RemoveBranchTag(info.root));
+      return tree_.BeganBeforeGrant(Version(info.id.value())) || !tree_.Contains(RemoveBranchTag(info.root));
     });
     // A conflict can name another link of a file, or the directory into which something has moved.
     for (TransactionInfo& info : std::get<TransactionList>(answer).transactions) {

@@ -44,7 +44,7 @@ bool GrantedTree::Contains(InodeId inode) {
   if (tag) {
     // A branch overlays the whole volume, whatever its directory is.
     const Branch* branch = snapshot_ || GetLiveSnapshot() ? nullptr : volume_.map.FindOpenBranch(tag);
-    if (branch == nullptr || PrecedesGrant(branch->base) || !ContainsLiveInode(branch->root)) return false;
+    if (branch == nullptr || BeganBeforeGrant(branch->base) || !ContainsLiveInode(branch->root)) return false;
     top = AddBranchTag(tag, branch->root);
   }
   return HasDirectory(volume_.map, snapshot_, inode,

@@ -19,8 +19,10 @@ class GrantedTree {
 
   InodeId root() const { return root_; }
   Version snapshot() const { return snapshot_; }
-  // Whether the content of the snapshot or branch base `version` may be older than the grant.
+  // Whether the content of the snapshot `version` may be older than the grant.
   bool PrecedesGrant(Version version) const;
+  // A transaction begins under a new version, so one whose `base` is the grant's version is earlier too.
+  bool BeganBeforeGrant(Version base) const { return base <= min_version_; }
   LiveVolume& volume() const { return volume_; }
 
   bool Contains(InodeId inode);
