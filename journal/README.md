@@ -178,6 +178,10 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [access-8-squashed-privilege-removal](bugs/access/access-8-squashed-privilege-removal.md): A squashed host could not remove privileges
 - [access-9-squashed-root-acl](bugs/access/access-9-squashed-root-acl.md): Squashed root was refused what `nobody` may do
 - [admin-3-export-omits-hard-link](bugs/access/admin-3-export-omits-hard-link.md): admin-3: an export under a path grant omitted a hard-linked file
+- [check6-4](bugs/access/check6-4.md): check6-4: a path grant listed and committed a transaction from before it
+- [check6-5](bugs/access/check6-5.md): check6-5: a mirror's copy of a partial release showed a file that was deleted before a path grant
+- [check6-6](bugs/access/check6-6.md): check6-6: a publisher drops a volume without a grant by a rollback (open)
+- [check9-2](bugs/access/check9-2.md): check9-2: a path grant showed the transaction that was the volume's last change before it
 - [client4-6-squashed-root-loses-capabilities](bugs/access/client4-6-squashed-root-loses-capabilities.md): A squashed root's refused call still removed capabilities
 - [export-16](bugs/access/export-16.md): export-16: any NFS user could enter any open transaction
 - [export-2](bugs/access/export-2.md): export-2: NFS ignored POSIX ACLs
@@ -206,6 +210,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 - [admin-11-revert-charges-removed-link](bugs/directories/admin-11-revert-charges-removed-link.md): admin-11: a revert charged a file to a directory that no longer had it
 - [check4-6](bugs/directories/check4-6.md): check4-6: an unrelated mount point refuses a `tree copy` from a second mount (open)
+- [check6-1](bugs/directories/check6-1.md): check6-1: an audit record of a transaction named another file
+- [check7-5-getcwd-after-rename](bugs/directories/check7-5-getcwd-after-rename.md): check7-5: `getcwd` gives ENOENT after this host has renamed the working directory beside a listing
 - [client4-9-two-renamed-names](bugs/directories/client4-9-two-renamed-names.md): A caller in another PID namespace got ESTALE for two renamed siblings
 - [client9-2-directory-moved-onto-cached-name](bugs/directories/client9-2-directory-moved-onto-cached-name.md): client9-2: a directory that was moved onto a cached name gave ESTALE
 - [copy-hides-snapshots](bugs/directories/copy-hides-snapshots.md): `tree copy` could create `.snapshots`
@@ -252,6 +258,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 
 ## Bugs: locks
 
+- [check7-3](bugs/locks/check7-3.md): check7-3: a returning writer went on reading stores that the servers had refused
 - [client13-4](bugs/locks/client13-4.md): client13-4: a transaction committed over a silent host's lock, and the host then overwrote it
 - [client4-3-inherited-description-locks](bugs/locks/client4-3-inherited-description-locks.md): A new open file kept the locks of a closed one
 - [client4-5-range-locks-after-takeover](bugs/locks/client4-5-range-locks-after-takeover.md): After a takeover from 0.3, unlocking a lost range left the mount failing
@@ -291,6 +298,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [backup-6-resync-keeps-write-lease](bugs/mirrors/backup-6-resync-keeps-write-lease.md): A late buffered write replaced newer content after two switches
 - [backup-7-applied-call-refused](bugs/mirrors/backup-7-applied-call-refused.md): An applied call failed with EROFS during a demotion
 - [check5-1](bugs/mirrors/check5-1.md): check5-1: a promotion after an interrupted update printed no usable publish
+- [check6-3](bugs/mirrors/check6-3.md): check6-3: with two releases since the last update, an interrupted update left no usable publish
 - [failback-schedule-expires-copies](bugs/mirrors/failback-schedule-expires-copies.md): failback-schedule: a former source's schedule expired snapshots that its new source kept
 - [KB42-lost-object-stops-mirror](bugs/mirrors/KB42-lost-object-stops-mirror.md): One lost object stopped a volume's mirror
 - [lost-range-publish](bugs/mirrors/lost-range-publish.md): The release of a block volume with a lost range stays in `staging`
@@ -400,6 +408,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [append-1-refusal-reaches-next-call](bugs/page-cache/append-1-refusal-reaches-next-call.md): A synchronous write got the EINTR of an earlier asynchronous one
 - [call5-2-asynchronous-read-deadlock](bugs/page-cache/call5-2-asynchronous-read-deadlock.md): An asynchronous read into a shared mapping deadlocked the mount
 - [call5-3-asynchronous-read-beside-eventfd](bugs/page-cache/call5-3-asynchronous-read-beside-eventfd.md): An asynchronous read into a shared mapping lost its bytes if its thread read an eventfd
+- [check7-1](bugs/page-cache/check7-1.md): check7-1: `futimens` of a mappable file hung below a hung file system
+- [check7-2](bugs/page-cache/check7-2.md): check7-2: `open` gets EACCES after another host's `chmod 644`, while a mappable file is appended to
 - [client4-1-copy-discards-stores](bugs/page-cache/client4-1-copy-discards-stores.md): copy_file_range discarded mapped stores to other bytes of its pages
 - [client4-10-noappend-at-old-size](bugs/page-cache/client4-10-noappend-at-old-size.md): `RWF_NOAPPEND` at an outdated size appended
 - [client4-11-seek-end-eio](bugs/page-cache/client4-11-seek-end-eio.md): `SEEK_END` failed with EIO beside `sendfile`
@@ -541,6 +551,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [check2-2](bugs/restore/check2-2.md): check2-2: the restore runbook ended by revoking the volume's grants
 - [check2-3](bugs/restore/check2-3.md): check2-3: a full bucket could not be freed after a stop of all stores
 - [check2-4](bugs/restore/check2-4.md): check2-4: `storage-class set --s3` accepted an empty replica during an outage of the bucket
+- [check6-2](bugs/restore/check6-2.md): check6-2: a complete replica was refused while the cell of an unrelated volume was down
 - [design-1](bugs/restore/design-1.md): design-1: a late site served the discarded release that had the same number
 - [discarded-topology](bugs/restore/discarded-topology.md): discarded-topology: a site that survived a restore kept the discarded grants
 - [tier-1](bugs/restore/tier-1.md): tier-1: a restore test deleted archived objects of the running original
@@ -638,6 +649,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [admin-9](bugs/space/admin-9.md): admin-9: the space that a purged source keeps for its clones is in no listing (open)
 - [branch-10-clone-of-purged-source](bugs/space/branch-10-clone-of-purged-source.md): branch-10: a clone got the content of an older clone
 - [branch-12](bugs/space/branch-12.md): branch-12: the purge of a demoted volume that has a clone frees nothing (open)
+- [check8-3-paused-commit-blocks-deletion](bugs/space/check8-3-paused-commit-blocks-deletion.md): check8-3: a paused commit blocked the deleting transactions of its volume
+- [check8-4-replaced-records-fill-meta-disks](bugs/space/check8-4-replaced-records-fill-meta-disks.md): check8-4: a revert or commit that replaces large records fills the meta disks
 - [clone-inode-count](bugs/space/clone-inode-count.md): clone-inode-count: a clone counted files that were removed just before it was made
 - [core13-3-commit-fills-meta-disks](bugs/space/core13-3-commit-fills-meta-disks.md): core13-3, core13-6: a commit or a revert filled the meta disks for good
 - [core13-5-no-deletion-on-full-disks](bugs/space/core13-5-no-deletion-on-full-disks.md): core13-5: on nearly full meta disks, nothing could be deleted where transactions are required
@@ -713,6 +726,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [branch-11](bugs/transactions/branch-11.md): branch-11: nested jobs failed if their transactions had the same number
 - [branch-6-commit-ignores-revoked-link](bugs/transactions/branch-6-commit-ignores-revoked-link.md): branch-6: a commit ignored the revoked directory of a hard link
 - [branch-7](bugs/transactions/branch-7.md): branch-7: a view vanished after a commit on a deleted volume
+- [check9-1](bugs/transactions/check9-1.md): check9-1: an opener that never wrote makes a transaction's file unfinished
 - [commit-moved-directory](bugs/transactions/commit-moved-directory.md): A commit changes a directory that has been moved out of its owner's reach
 - [core13-4-removed-tree-refuses-commit](bugs/transactions/core13-4-removed-tree-refuses-commit.md): core13-4: a removed tree made a later commit conflict
 - [export-15](bugs/transactions/export-15.md): export-15: `transaction begin` with a relative path changed another directory
@@ -764,6 +778,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [branch-2-moved-import-is-released](bugs/unfinished-files/branch-2-moved-import-is-released.md): branch-2: a partial release had a failed import that had been moved
 - [branch-4-transactional-import-keeps-mark](bugs/unfinished-files/branch-4-transactional-import-keeps-mark.md): branch-4: repeating a failed import did not end its mark
 - [call5-1-synced-file-marked-after-restart](bugs/unfinished-files/call5-1-synced-file-marked-after-restart.md): After a restart of the mount, a synced file was marked at a clean shutdown
+- [check8-1-many-moves-end-import-mark](bugs/unfinished-files/check8-1-many-moves-end-import-mark.md): check8-1: after many moves out of a failed import, the next import ended its mark
+- [check8-2-moved-files-refuse-partial-release](bugs/unfinished-files/check8-2-moved-files-refuse-partial-release.md): check8-2: 17 files moved out of a failed import refused every partial release
 - [client2-8-failed-allocation](bugs/unfinished-files/client2-8-failed-allocation.md): A failed allocation or a killed creator released an empty file
 - [client7-1-job-with-two-files](bugs/unfinished-files/client7-1-job-with-two-files.md): A job that needs a second file to finish its first failed nearly every publish
 - [client7-2-signal-ends-wait-for-drain](bugs/unfinished-files/client7-2-signal-ends-wait-for-drain.md): A routine signal disturbed a call that waited for a publish

@@ -13,6 +13,7 @@ import pytest
 
 from directory_support import rename_between_directories
 from mount_support import requires_root
+from system_call_support import repeat_in_process
 
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
@@ -226,6 +227,27 @@ def test_working_directory_that_was_entered_as_an_alias_keeps_its_path(mounts, m
     os.chdir("outer")  # Below its former child, so the kernel gets an alias node.
     (local / "inner/outer").stat()
     assert os.readlink("/proc/self/cwd") == str(local / "inner/outer")
+
+
+@pytest.mark.xfail(reason="check7-5: a lookup of the old name drops the entry", raises=AssertionError, strict=False)
+def test_working_directory_that_is_renamed_beside_a_listing_keeps_its_path(mounts, monkeypatch):
+    local, _ = mounts
+
+    def list_old_parent():
+        for entry in os.scandir(local / "incoming"):
+            with contextlib.suppress(FileNotFoundError):
+                entry.stat()
+
+    for name in ("incoming", "done"):
+        (local / name).mkdir()
+    with repeat_in_process(list_old_parent):
+        for index in range(500):
+            (local / f"incoming/{index}").mkdir()
+            monkeypatch.chdir(local / f"incoming/{index}")
+            time.sleep(0.005)
+            (local / f"incoming/{index}").rename(local / f"done/{index}")
+            time.sleep(0.005)
+            assert os.readlink("/proc/self/cwd") == str(local / f"done/{index}")
 
 
 @pytest.mark.xfail(reason="history-6: the kernel does not repeat the lookup of mkdir", raises=AssertionError,

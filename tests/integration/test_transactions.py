@@ -1,5 +1,6 @@
 """Transactions through a mount: what their views show, how they end, and who may use them."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -196,6 +197,20 @@ def test_file_that_another_host_has_opened_for_writing_refuses_the_commit_but_is
     wait_for_causes(shots_cluster, {}, "shots")
     assert shots_cluster.run("volume", "changes", "shots", "--since", cursor).stdout.count("/asset/model") == 1
     shots_cluster.run("release", "publish", "shots")
+
+
+@pytest.mark.xfail(reason="check9-1: the mark of an open counts as a write", raises=AssertionError, strict=True)
+def test_file_that_a_stopped_host_has_opened_but_not_written_can_be_changed_and_committed(shots_cluster):
+    local = shots_cluster.mount("shots").path / "asset"
+    create_asset(local)
+    view = begin_transaction(local)
+    host = shots_cluster.mount("shots")
+    descriptor = os.open(host.path / view.name / "model", os.O_RDWR)
+    host.stop()
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+    (view / "model").chmod(0o600)
+    assert commit_transaction(view, check=False).stderr.count("is unfinished") == 0
 
 
 def test_process_that_is_killed_before_its_first_write_does_not_refuse_the_commit(asset_paths):
