@@ -151,7 +151,7 @@ def test_snapshot_of_a_mirror_whose_update_ended_at_the_release_is_not_published
     assert commands[0].startswith(f"# This cluster lacks assets@{name}")
 
 
-@pytest.mark.parametrize("later_release", [None, "activated", "candidate"])
+@pytest.mark.parametrize("later_release", [None, "activated", "candidate", "rolled back"])
 def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(clusters, fuse, later_release):
     primary, standby = clusters
     primary.run("access", "grant", "vendor", "--volume", "assets", "--write")
@@ -162,6 +162,8 @@ def test_interrupted_update_brings_back_no_grant_that_is_older_than_its_content(
     if later_release:
         import_file(primary, "assets:texture", b"release 2")
         primary.run("release", "publish", "nightly", *(["--candidate"] if later_release == "candidate" else []))
+    if later_release == "rolled back":
+        primary.run("release", "rollback", "nightly", 1)
     import_file(primary, "assets:texture", b"work in progress")
     primary.run("snapshot", "create", "assets", "hourly")
     import_file(primary, "assets:large", os.urandom(8 << 20))

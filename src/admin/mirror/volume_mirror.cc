@@ -466,14 +466,19 @@ class MirrorUpdate {
       return ListActiveReleases(cluster, volume);
     };
     ROWAN_CO_ASSIGN_OR_RETURN(const auto releases, co_await link_.source.Call(link_.runtime(), list_releases));
+    // A rollback is a later release of an earlier snapshot, so only the list gives the order. A release that precedes
+    // the saved one there, or whose channel no longer lists that, may be a held older one.
+    std::set<std::string> unordered_channels;
+    for (const auto& [channel, saved] : copied_releases) unordered_channels.insert(channel);
     for (const MirroredRelease& release : releases) {
+      if (unordered_channels.contains(release.channel)) {
+        if (release.snapshots != copied_releases.at(release.channel).snapshots) continue;
+        unordered_channels.erase(release.channel);
+      }
       const Version release_version = get_version(release);
       const bool is_copied = release_version == version || target.snapshot_sources.contains(MakeMirroredReleaseName(
                                                                release.channel, release_version));
-      const auto previous = copied_releases.find(release.channel);
-      if (is_copied && (previous == copied_releases.end() || release_version > get_version(previous->second))) {
-        copied_releases[release.channel] = release;
-      }
+      if (is_copied) copied_releases[release.channel] = release;
     }
     for (MirroredSetting& setting : settings.entries) {
       auto* const release = std::get_if<MirroredRelease>(&setting);
