@@ -297,6 +297,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [backup-24-obsolete-recovery-commands](bugs/mirrors/backup-24-obsolete-recovery-commands.md): Undoing a demotion printed an old failover's commands
 - [backup-6-resync-keeps-write-lease](bugs/mirrors/backup-6-resync-keeps-write-lease.md): A late buffered write replaced newer content after two switches
 - [backup-7-applied-call-refused](bugs/mirrors/backup-7-applied-call-refused.md): An applied call failed with EROFS during a demotion
+- [check10-1](bugs/mirrors/check10-1.md): check10-1: a promotion recovered a release that had been rolled back
 - [check5-1](bugs/mirrors/check5-1.md): check5-1: a promotion after an interrupted update printed no usable publish
 - [check6-3](bugs/mirrors/check6-3.md): check6-3: with two releases since the last update, an interrupted update left no usable publish
 - [failback-schedule-expires-copies](bugs/mirrors/failback-schedule-expires-copies.md): failback-schedule: a former source's schedule expired snapshots that its new source kept
@@ -778,6 +779,8 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [branch-2-moved-import-is-released](bugs/unfinished-files/branch-2-moved-import-is-released.md): branch-2: a partial release had a failed import that had been moved
 - [branch-4-transactional-import-keeps-mark](bugs/unfinished-files/branch-4-transactional-import-keeps-mark.md): branch-4: repeating a failed import did not end its mark
 - [call5-1-synced-file-marked-after-restart](bugs/unfinished-files/call5-1-synced-file-marked-after-restart.md): After a restart of the mount, a synced file was marked at a clean shutdown
+- [check10-2](bugs/unfinished-files/check10-2.md): check10-2: files that were moved after 15 others escaped a failed import's mark
+- [check10-3](bugs/unfinished-files/check10-3.md): check10-3: a refusal advises repeating an import whose roots have overflowed
 - [check8-1-many-moves-end-import-mark](bugs/unfinished-files/check8-1-many-moves-end-import-mark.md): check8-1: after many moves out of a failed import, the next import ended its mark
 - [check8-2-moved-files-refuse-partial-release](bugs/unfinished-files/check8-2-moved-files-refuse-partial-release.md): check8-2: 17 files moved out of a failed import refused every partial release
 - [client2-8-failed-allocation](bugs/unfinished-files/client2-8-failed-allocation.md): A failed allocation or a killed creator released an empty file

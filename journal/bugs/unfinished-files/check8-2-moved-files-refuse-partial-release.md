@@ -5,5 +5,5 @@
 - **Cause:** Each moved file became a root of the import, and the roots overflowed.
 - **Fix:** A file becomes a root only while there are fewer than 16, and the limit is 32. Following no file at all would let `--only library`
   release a failed import after `mv incoming/* library`.
-- **Cost:** Later files are not followed. Each is whole or has its own mark.
+- **Cost:** A later file makes its new directory a root. Not following it was wrong: see [check10-2](check10-2.md).
 - **Test:** `FilesMovedOutOfAnImportDoNotRefuseUnrelatedPaths`.

@@ -32,7 +32,7 @@ struct ImportMark {
 };
 
 constexpr size_t kMaxImportRootCount = 32;
-// A moved file is whole or has its own mark, so it becomes a root only below this count, and cannot cause an overflow.
+// From this count on, a moved file's new directory becomes the root, so that many files cause no overflow.
 constexpr size_t kMaxRootCountForFiles = 16;
 // Among the roots, it records that there were too many. kRootInode then replaces them, which covers every path.
 constexpr InodeId kOverflowRoot{};
@@ -442,12 +442,12 @@ void RecordMoveOutOfImports(LiveVolume& volume, const RenameEntry& rename) {
     const InodeId directory = is_source_inside ? rename.target_directory : rename.source_directory;
     const std::string& name = is_source_inside ? rename.target_name : rename.source_name;
     if (const Entry* moved = volume.map.Find<Entry>(Version(), directory, ComputeCookie(directory, name))) {
-      const InodeId moved_id = moved->inode;
+      InodeId root = moved->inode;
       if (mark.roots && mark.roots->size() >= kMaxRootCountForFiles) {
-        const Inode* inode = FindVisibleInode(volume.map, Version(), moved_id);
-        if (inode != nullptr && !inode->IsDirectory()) continue;
+        const Inode* inode = FindVisibleInode(volume.map, Version(), root);
+        if (inode != nullptr && !inode->IsDirectory()) root = directory;
       }
-      AddRoots(mark.roots, std::set{RemoveBranchTag(moved_id)});
+      AddRoots(mark.roots, std::set{RemoveBranchTag(root)});
       volume.store().Put(row.key, EncodeToString(mark));
     }
   }

@@ -242,6 +242,7 @@ TEST_F(ListBoundsTest, FilesMovedOutOfAnImportDoNotRefuseUnrelatedPaths) {
   }
   EXPECT_EQ(PublishOnly(base, "unrelated"), "");
   EXPECT_THAT(PublishOnly(base, "archive"), HasSubstr("importing"));
+  EXPECT_THAT(PublishOnly(base, "archive/39"), HasSubstr("importing"));
 }
 
 TEST_F(ListBoundsTest, PublishWaitsForTheUnfinishedFilesOfARemovedTree) {
