@@ -29,6 +29,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [cold-hosts](cold-hosts.md): Cold hosts
 - [colocated-readers](colocated-readers.md): Lookups of `current` on the caller's core
 - [commit-pipeline](commit-pipeline.md): The commit pipeline
+- [cost-of-the-0.6-fixes](cost-of-the-0.6-fixes.md): What the correctness fixes of 0.6 cost
 - [create-queue](create-queue.md): Why a create waited in a busy cluster
 - [cuts](cuts.md): Cuts of a busy volume
 - [default-release](default-release.md): The default release
@@ -178,6 +179,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [access-8-squashed-privilege-removal](bugs/access/access-8-squashed-privilege-removal.md): A squashed host could not remove privileges
 - [access-9-squashed-root-acl](bugs/access/access-9-squashed-root-acl.md): Squashed root was refused what `nobody` may do
 - [admin-3-export-omits-hard-link](bugs/access/admin-3-export-omits-hard-link.md): admin-3: an export under a path grant omitted a hard-linked file
+- [check11-1](bugs/access/check11-1.md): check11-1: repeating a grant of 0.5 hides its client's own open transaction
 - [check6-4](bugs/access/check6-4.md): check6-4: a path grant listed and committed a transaction from before it
 - [check6-5](bugs/access/check6-5.md): check6-5: a mirror's copy of a partial release showed a file that was deleted before a path grant
 - [check6-6](bugs/access/check6-6.md): check6-6: a publisher drops a volume without a grant by a rollback (open)
@@ -781,6 +783,7 @@ the code at the time of its writing; [the docs](../docs/architecture.md) describ
 - [call5-1-synced-file-marked-after-restart](bugs/unfinished-files/call5-1-synced-file-marked-after-restart.md): After a restart of the mount, a synced file was marked at a clean shutdown
 - [check10-2](bugs/unfinished-files/check10-2.md): check10-2: files that were moved after 15 others escaped a failed import's mark
 - [check10-3](bugs/unfinished-files/check10-3.md): check10-3: a refusal advises repeating an import whose roots have overflowed
+- [check12-1](bugs/unfinished-files/check12-1.md): check12-1, check12-2: many files that left a failed import keep its mark and refuse their new directory
 - [check8-1-many-moves-end-import-mark](bugs/unfinished-files/check8-1-many-moves-end-import-mark.md): check8-1: after many moves out of a failed import, the next import ended its mark
 - [check8-2-moved-files-refuse-partial-release](bugs/unfinished-files/check8-2-moved-files-refuse-partial-release.md): check8-2: 17 files moved out of a failed import refused every partial release
 - [client2-8-failed-allocation](bugs/unfinished-files/client2-8-failed-allocation.md): A failed allocation or a killed creator released an empty file

@@ -1,6 +1,7 @@
 // A snapshot lists a bounded number of marks, and an inode a bounded number of its names. Here both bounds are 2, and
 // nothing may take absence from such a list for proof.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -227,6 +228,25 @@ TEST_F(ListBoundsTest, ImportWithTooManyMovedDirectoriesStaysUnfinished) {
     }
     Revert("moved");
   }
+}
+
+// Expected failures, check12-1 and check12-2: the files' new directory counts as a part of the import.
+TEST_F(ListBoundsTest, RepeatedImportEndsItsMarkAfterManyFilesHaveMoved) {
+  const Version base = Release();
+  Import("incoming", /*succeeds=*/false);
+  const InodeId incoming = RunQuery(LookupQuery{kRootInode, "incoming"})->inode;
+  const InodeId archive = Create("archive", kDirectoryMode);
+  Create("earlier", S_IFREG, archive);
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = std::to_string(index);
+    Create(name, S_IFREG, incoming);
+    ASSERT_TRUE(Mutate(RenameEntry{incoming, name, archive, name}).ok());
+  }
+  const std::string refusal = PublishOnly(base, "archive/earlier");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "importing");
+  Import("incoming", /*succeeds=*/true);
+  const ErrorCode error_code = TryHold().code;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::kBusy), "error_code");
 }
 
 TEST_F(ListBoundsTest, FilesMovedOutOfAnImportDoNotRefuseUnrelatedPaths) {
